@@ -46,7 +46,23 @@ No option was set, and every answer was right.
 | Pages that the primary borrows for a payment | 1.72 | 1.72 |
 | Log of the load, and the page servers' files | 1.25 GB and 1,254 MB | 1.25 GB and 1,247 MB |
 
-COSTS
+**The costs,** as the server's CPU in seconds, on four million of the night's accounts. Each is one run on four shared cores, where
+figures vary by a fifth. The statements by key are 100,000 each, at random.
+
+| | 4 GB: in the row | Apart | 256 MB: in the row | Apart |
+|---|---|---|---|---|
+| `COPY` and a checkpoint | 8.4 | 9.2 | 9.0 | 8.3 |
+| `INSERT ... SELECT` of half, with a key | 4.2 | 4.8 | 3.8 | 4.7 |
+| The same with no key | 3.5 | **5.8** | 3.6 | 4.5 |
+| Three dumps | 2.1 | **2.6** | 4.8 | 4.7 |
+| Three searches of `profile` | 1.7 | 1.2 | 1.4 | 2.2 |
+| `SELECT *` by key | 1.6 | 1.8 | 4.9 | **8.7** |
+| `SELECT owner` by key | 1.4 | 1.2 | 4.7 | 3.8 |
+| An update of `profile` | 16.9 | 16.1 | 17.8 | **27.3** |
+
+The budgets were 1.4 times for a load and 1.15 for a dump. A cached dump took 1.26 times here and 1.10 in a second pair of runs.
+So a table that is read whole, by key and beyond memory, pays nearly twice, and should say `MAIN`. The ledger's reads and writes are
+the same with `MAIN` on its `jsonb` column as without.
 
 ## The format
 
@@ -110,7 +126,10 @@ my own mistakes or near to them:
 - **The sweep has to come back.** A writer may overwrite the entry just then, and roll back. The model needed an exception
   for that, which showed that the code leaked the entry.
 
-The first mover took one table at a time. In the history checker one large table then kept all others waiting, so up to
+**The first mover could fill a disk** while an old snapshot held it back ([the bug](bugs/move-fills-the-disk-under-a-snapshot.md)). I had guarded
+the retention limit, which it hardly touches, and not the disk.
+
+It also took one table at a time. In the history checker one large table then kept all others waiting, so up to
 eight now take turns. The ordinary merge leaves a leaf alone until it is under a quarter full, and a stripped one is at 40%, so the
 move merges whenever two fit.
 

@@ -12,6 +12,7 @@ namespace baton::catalog {
 namespace {
 
 constexpr std::size_t kMovedAtOnce = 256;
+constexpr std::size_t kMostRanges = 4096;
 
 // Works out what a stored row would be with its wide values apart.
 class RowSplitter {
@@ -144,9 +145,13 @@ struct SideMove::Work {
   Arena arena;
 };
 
-SideMove::Progress SideMove::step() {
-  // An old snapshot holds every range back. Meanwhile their values are stored twice.
-  constexpr std::size_t kMostRanges = 4096;
+// Eight moves at once then take a thirty-second of it.
+std::size_t SideMove::most_ranges_copied(std::uint64_t room) const {
+  constexpr std::uint64_t kSharesInRoom = 256;
+  return std::min<std::uint64_t>(room / kSharesInRoom / range_bytes_, kMostRanges);
+}
+
+SideMove::Progress SideMove::step(std::uint64_t room) {
   txn::Transaction transaction(store_, "moving wide values");
   transaction.begin(txn::Isolation::kReadCommitted);
   {
@@ -158,15 +163,16 @@ SideMove::Progress SideMove::step() {
       return Progress::kEnded;
     }
     Work work{transaction, changes, view, *table, {manager_, store_, *table}};
-    advance(work);
-    const bool copies =
-        uncopied_ && ranges_.size() < kMostRanges && store_.retention_warnings().empty();
+    bool has_got_on = advance(work);
+    const bool has_place = uncopied_ && ranges_.size() < kMostRanges;
+    const bool copies = has_place && std::cmp_less(std::ranges::count(ranges_, Stage::kCopied, &Range::stage), most_ranges_copied(room));
+    has_got_on |= has_place && !copies && take_up_next(work);
     const bool has_ended = !uncopied_ && ranges_.empty();
-    if ((!copies && !has_ended &&
-         std::ranges::all_of(ranges_, &std::optional<TxnId>::has_value, &Range::awaited)) ||
+    const bool needs_transaction = copies || has_ended || !std::ranges::all_of(ranges_, &std::optional<TxnId>::has_value, &Range::awaited);
+    if (!needs_transaction || store_.refuses_writes() ||
         !transaction.lock_table(table_, txn::TableLock::kWrite, txn::WaitPolicy::kNoWait) ||
         transaction.newest_schema_version() != view.schema_version()) {
-      return Progress::kWaiting;
+      return has_got_on ? Progress::kMade : Progress::kWaiting;
     }
     if (copies) {
       copy_next(work);
@@ -183,7 +189,7 @@ SideMove::Progress SideMove::step() {
 }
 
 // It takes more than one range a stage, so that those which were held back catch up.
-void SideMove::advance(Work& work) {
+bool SideMove::advance(Work& work) {
   constexpr int kRangesAtStage = 2;
   std::array<int, raw(Stage::kSwept)> taken{};
   for (Range& range : ranges_) {
@@ -202,16 +208,16 @@ void SideMove::advance(Work& work) {
   while (!ranges_.empty() && ranges_.front().stage == Stage::kSwept) {
     ranges_.pop_front();
   }
+  return taken != decltype(taken){};
 }
 
-void SideMove::copy_next(Work& work) {
-  Keys keys = *uncopied_;
-  uncopied_.reset();
-  std::vector<txn::Entry> entries;
+SideMove::Keys SideMove::read_next(Work& work, std::vector<txn::Entry>& entries) {
+  Keys keys = uncopied_.value();
   std::size_t bytes = 0;
+  std::optional<std::string> end = upper_;
   visit_entries(work.rows(), keys.range(), [&](const txn::Entry& row) {
     if (bytes >= range_bytes_) {
-      uncopied_ = Keys{std::string(row.key), upper_};
+      end = row.key;
       return false;
     }
     bytes += row.key.size() + row.value.size();
@@ -221,9 +227,36 @@ void SideMove::copy_next(Work& work) {
     }
     return true;
   });
-  keys.upper = uncopied_ ? uncopied_->lower : upper_;
-  ranges_.push_back({std::move(keys)});
+  keys.upper = std::move(end);
+  return keys;
+}
+
+void SideMove::add_range(Keys keys, std::optional<TxnId> awaited) {
+  uncopied_ = keys.upper != upper_ ? std::optional(Keys{keys.upper.value(), upper_}) : std::nullopt;
+  ranges_.push_back({std::move(keys), Stage::kCopied, awaited});
+}
+
+void SideMove::copy_next(Work& work) {
+  std::vector<txn::Entry> entries;
+  add_range(read_next(work, entries), std::nullopt);
   work.changes.insert_absent(work.sides(), entries);
+}
+
+// Only a move that has left a note can have copied it. Every view sees those copies once the floor
+// has passed the last ID.
+bool SideMove::take_up_next(Work& work) {
+  may_have_copies_ahead_ = may_have_copies_ahead_ && is_being_moved(work.view, work.table);
+  if (!may_have_copies_ahead_) {
+    return false;
+  }
+  std::vector<txn::Entry> entries;
+  Keys keys = read_next(work, entries);
+  std::string unused;
+  may_have_copies_ahead_ = entries.empty() || work.sides().read(entries[entries.size() / 2].key, unused);
+  if (may_have_copies_ahead_) {
+    add_range(std::move(keys), work.changes.last_id());
+  }
+  return may_have_copies_ahead_;
 }
 
 // A settled row's entry is settled too. Whoever wrote it, other than a move, wrote the row first.

@@ -51,7 +51,10 @@ class SideMove {
   enum class Progress : std::uint8_t { kMade, kWaiting, kEnded };
   // Does a few milliseconds of work, and waits for no lock. It has also ended if the table has been
   // dropped or rewritten. After an error, only a new move can go on.
-  Progress step();
+  //
+  // Values are stored twice until their rows are stripped, which an old snapshot puts off. So it has
+  // only a small share of `room` copied at a time. With none, it still strips what has been copied.
+  Progress step(std::uint64_t room);
 
   std::uint64_t rows_moved() const { return rows_moved_; }
   std::uint64_t rows_read() const { return rows_read_; }
@@ -65,8 +68,13 @@ class SideMove {
   };
   struct Work;
 
-  void advance(Work& work);
+  bool advance(Work& work);
+  std::size_t most_ranges_copied(std::uint64_t room) const;
+  // These take the next range. The second does only if it needs no copying.
   void copy_next(Work& work);
+  bool take_up_next(Work& work);
+  Keys read_next(Work& work, std::vector<txn::Entry>& entries);
+  void add_range(Keys keys, std::optional<TxnId> awaited);
   void strip(Work& work, const Keys& keys);
   static bool sweep(Work& work, const Keys& keys);
   void write_note(Work& work) const;
@@ -78,6 +86,7 @@ class SideMove {
   const std::size_t range_bytes_;
   std::optional<Keys> uncopied_;
   const std::optional<std::string> upper_;
+  bool may_have_copies_ahead_ = true;  // Of an earlier move.
   std::deque<Range> ranges_;  // In the order of their keys.
   std::uint64_t rows_moved_ = 0;
   std::uint64_t rows_read_ = 0;

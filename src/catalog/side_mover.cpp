@@ -35,11 +35,15 @@ class SideMover {
 
   [[noreturn]] void run() {
     constexpr Duration kBetweenFloors = 50ms;
+    Duration wait = kBetweenFloors;
     for (Deadline next_look = after(pace_.tick);;) {
       if (moves_.empty()) {
         runtime::sleep_for(pace_.tick, runtime::Interruptible::kYes);
-      } else if (!step_each()) {
-        runtime::sleep_for(kBetweenFloors, runtime::Interruptible::kYes);
+      } else if (step_each()) {
+        wait = kBetweenFloors;
+      } else {
+        runtime::sleep_for(wait, runtime::Interruptible::kYes);
+        wait = std::min<Duration>(wait + kBetweenFloors, 1s);
       }
       if (Clock::now() >= next_look && store_.is_primary() &&
           store_.log().version() >= kVersionOfSideEntries) {
@@ -123,6 +127,7 @@ class SideMover {
 
   // Returns whether any got on. One that fails is taken up again when its table is next due.
   bool step_each() {
+    unless_it_fails("the tables", [&] { measure_room(); });
     bool has_got_on = false;
     for (auto each = moves_.begin(); each != moves_.end();) {
       auto progress = SideMove::Progress::kEnded;
@@ -134,9 +139,19 @@ class SideMover {
     return has_got_on;
   }
 
+  void measure_room() {
+    const std::uint64_t before = std::exchange(room_, 0);
+    room_ = txn::room_for_chores(store_);
+    if (room_ == 0 && before != 0 && Clock::now() >= next_warning_) {
+      spdlog::warn("no more wide values are moved until the disks have more room, or less log and "
+                   "fewer old versions are kept");
+      next_warning_ = after(pace_.longest_rest);
+    }
+  }
+
   SideMove::Progress step(Move& move) {
     const std::uint64_t before = move.steps.rows_moved();
-    const SideMove::Progress progress = move.steps.step();
+    const SideMove::Progress progress = move.steps.step(room_);
     const std::uint64_t moved = move.steps.rows_moved();
     rows_moved_ += moved - before;
     if (progress == SideMove::Progress::kEnded) {
@@ -172,6 +187,8 @@ class SideMover {
   std::weak_ptr<const Catalog> listed_;  // The one that those are of.
   Deadline first_due_{};
   Duration rest_owed_{};
+  std::uint64_t room_ = UINT64_MAX;
+  Deadline next_warning_{};
 };
 
 }  // namespace

@@ -7,17 +7,22 @@
 #include "runtime/task.h"
 #include "tree/structure.h"
 #include "txn/core.h"
+#include "txn/retention.h"
 #include "txn/row_access.h"
 #include "txn/seen_stored_tree.h"
 #include "txn/write_room.h"
 
 namespace baton::txn {
 
+std::uint64_t room_for_chores(Store& store) { return room_for_chores(store.core()); }
+
 QuietChanges::QuietChanges(Transaction& transaction)
     : transaction_(transaction),
       core_(transaction.store().core()),
       floor_(core_.order.logged_floor()),
       stranded_(core_.order.published()->stranded) {}
+
+TxnId QuietChanges::last_id() const { return core_.order.last_id(); }
 
 bool QuietChanges::is_settled(const tree::Stamp& stamp) const {
   return !stamp.deleted() && stamp.writer < floor_ &&
@@ -26,7 +31,7 @@ bool QuietChanges::is_settled(const tree::Stamp& stamp) const {
 
 tree::LatchedEntry QuietChanges::latch(const TreeView& tree, std::string_view key) const {
   runtime::yield_point();
-  require_room(core_, tree.id(), transaction_.id());
+  core_.forest.pool.room().await();
   auto entry = SeenStoredTree(tree).copy(
       [&](tree::Forest& forest, TreeId id) { return tree::LatchedEntry::find(forest, id, key); });
   CHECK(entry, "tree {} was freed while a snapshot needs it", raw(tree.id()));

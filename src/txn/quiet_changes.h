@@ -16,7 +16,11 @@
 
 namespace baton::txn {
 
-// Each call takes rising keys, and waits or throws as any write does when room is short.
+// As room_for_chores() in retention.h.
+std::uint64_t room_for_chores(Store& store);
+
+// Each call takes rising keys. When room is short, an insert is refused as any write is. The others
+// only wait for checkpoints, as cleanup does, since they give room back.
 class QuietChanges {
  public:
   // It takes the floor as it is now. So a view that is made afterwards has each settled entry as it
@@ -25,6 +29,9 @@ class QuietChanges {
 
   // Whether the transaction had ended, for every view on every node, when this was made.
   bool is_below_floor(TxnId id) const { return id < floor_; }
+
+  // The ID that was given last. Once that is below the floor, every view sees all earlier commits.
+  TxnId last_id() const;
 
   // Ordinary inserts, of those keys that have not even a tombstone. It never waits for a writer.
   void insert_absent(const TreeView& tree, std::span<const Entry> entries);

@@ -1,9 +1,12 @@
 #include "txn/retention.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "io/devices.h"
 #include "txn/core.h"
+#include "txn/write_room.h"
 
 namespace baton::txn {
 namespace {
@@ -15,22 +18,24 @@ constexpr std::uint64_t kMostReserve = 16ULL << 30;
 // Every node keeps all of the log, and the pages of its own shards.
 enum class Kept : bool { kLog, kPages };
 
-std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::uint64_t kept) {
+std::uint64_t reserve_of(std::uint64_t capacity) {
+  return std::clamp<std::uint64_t>(capacity / kReservesInDisk, kLeastReserve, kMostReserve);
+}
+
+// Visits each disk that must hold it, with how many shards' worth.
+void for_each_disk(const Core& core, Kept what,
+                   absl::FunctionRef<void(std::uint64_t capacity, std::uint64_t available, unsigned shards)> fit) {
   const pages::Room& room = core.forest.pool.room();
-  std::optional<std::uint64_t> least;
-  const auto fit = [&](std::uint64_t capacity, std::uint64_t available, unsigned shards) {
-    const std::uint64_t most =
-        disk_limit({capacity, available, available}, kept / pages::kShards * shards);
-    least = std::min(least.value_or(UINT64_MAX), most / shards * pages::kShards);
-  };
+  bool has_any = false;
   for (const auto& [disk, shards] : room.peers_to_fit()) {
     if (const unsigned share = what == Kept::kLog ? pages::kShards : count(shards); share > 0) {
       const auto [capacity, available] = what == Kept::kLog ? disk.log_device : disk.data_device;
       capacity != 0 ? fit(capacity, available, share) : fit(disk.capacity, disk.available, share);
+      has_any = true;
     }
   }
   // Without word from any page server, this disk stands in for theirs.
-  if (what == Kept::kLog || core.options.storage.keeping != pages::Keeping::kNothing || !least) {
+  if (what == Kept::kLog || core.options.storage.keeping != pages::Keeping::kNothing || !has_any) {
     const auto devices = io::devices_of(core.options.storage.dir);
     const auto& device = what == Kept::kLog ? devices.back() : devices.front();
     if (const auto own = io::space_at(device)) {
@@ -38,7 +43,16 @@ std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::
           pages::kShards);
     }
   }
-  return std::min(configured, least.value_or(configured));
+}
+
+std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::uint64_t kept) {
+  std::uint64_t least = configured;
+  for_each_disk(core, what, [&](std::uint64_t capacity, std::uint64_t available, unsigned shards) {
+    const std::uint64_t most =
+        disk_limit({capacity, available, available}, kept / pages::kShards * shards);
+    least = std::min(least, most / shards * pages::kShards);
+  });
+  return least;
 }
 
 std::uint64_t versions_kept(const Core& core) {
@@ -53,8 +67,7 @@ std::uint64_t log_kept(const Core& core, const Slot& slot) {
 }  // namespace
 
 std::uint64_t disk_limit(const std::filesystem::space_info& disk, std::uint64_t kept) {
-  const std::uint64_t reserve =
-      std::clamp<std::uint64_t>(disk.capacity / kReservesInDisk, kLeastReserve, kMostReserve);
+  const std::uint64_t reserve = reserve_of(disk.capacity);
   // What is kept elsewhere takes nothing from this disk.
   const std::uint64_t room = std::min<std::uint64_t>(kept + disk.available, disk.capacity);
   return std::max(room, 2 * reserve) - reserve;
@@ -72,6 +85,19 @@ std::int64_t room_left(const Core& core, const Slot& slot) {
   const std::uint64_t kept = log_kept(core, slot);
   return static_cast<std::int64_t>(limit(core, core.options.slot_log_bytes, Kept::kLog, kept) -
                                    kept);
+}
+
+std::uint64_t room_for_chores(Core& core) {
+  constexpr std::uint64_t kMostKeptLog = 8ULL << 30;  // Half of what has writes refused.
+  std::uint64_t least = UINT64_MAX;
+  for (const Kept what : {Kept::kLog, Kept::kPages}) {
+    for_each_disk(core, what, [&](std::uint64_t capacity, std::uint64_t available, unsigned) {
+      least = std::min(least, available - std::min(available, reserve_of(capacity) + kLeastReserve));
+    });
+  }
+  const bool keeps_much = raw(core.log.appended()) > raw(core.log.oldest()) + kMostKeptLog ||
+                          !retention_warnings(core).empty();
+  return keeps_much || refuses_writes(core) ? 0 : least;
 }
 
 std::vector<std::string> retention_warnings(Core& core) {

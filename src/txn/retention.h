@@ -25,6 +25,10 @@ std::uint64_t log_limit(const Core& core, std::uint64_t kept);
 // Negative once the slot has passed its limit.
 std::int64_t room_left(const Core& core, const Slot& slot);
 
+// What work that nobody has asked for may take: the least that any of those disks has beyond its
+// reserve and 256 MB more. Zero while much log or many versions are kept, which it would add to.
+std::uint64_t room_for_chores(Core& core);
+
 // One for each thing that has used over half of its limit.
 std::vector<std::string> retention_warnings(Core& core);
 

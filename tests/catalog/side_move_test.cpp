@@ -129,7 +129,7 @@ class MovingRows : public CatalogTest, public testing::WithParamInterface<int> {
       }
       move_.emplace(client().session.manager(), store(), table_, *keys, 16 << 10);
     }
-    if (move_->step() == SideMove::Progress::kEnded) {
+    if (move_->step(room_) == SideMove::Progress::kEnded) {
       move_.reset();
     }
     return true;
@@ -140,6 +140,7 @@ class MovingRows : public CatalogTest, public testing::WithParamInterface<int> {
   std::optional<Snapshot> writer_;
   std::deque<Snapshot> readers_;
   std::optional<SideMove> move_;
+  std::uint64_t room_ = UINT64_MAX;
   std::mt19937_64 random_;
 
  private:
@@ -158,6 +159,7 @@ TEST_P(MovingRows, NoSnapshotOrWriterNotices) {
   });
   for (int turn = 0; turn < 150; ++turn) {
     if (const auto choice = random_() % 40; choice < 18) {
+      room_ = random_() % 3 == 0 ? 0 : UINT64_MAX;
       take_movers_turn();
     } else if (choice < 30) {
       take_writers_turn();
@@ -172,6 +174,7 @@ TEST_P(MovingRows, NoSnapshotOrWriterNotices) {
     }
   }
   readers_.clear();
+  room_ = UINT64_MAX;
   while (writer_ || take_movers_turn()) {
     writer_ ? take_writers_turn() : void();
   }
@@ -194,6 +197,28 @@ TEST_F(MovingRows, RowsKeepTheirStampsAndWaitForAnOldSnapshot) {
   }
   EXPECT_EQ(verify(client().transaction.newest_view(), rows_), kRows * 9 / 10);
   EXPECT_EQ(store().last_writer_of(table_.tree, before[1].first), loader);
+}
+
+TEST_F(MovingRows, CopiesOnlyAShareOfTheRoomAndStripsWithNone) {
+  fill();
+  const auto entries_after_turns = [&](std::uint64_t room) {
+    room_ = room;
+    for (int turn = 0; turn < 50; ++turn) {
+      take_movers_turn();
+    }
+    return scan_entries(client().transaction.newest_view(), table_.large_value_tree).size();
+  };
+  readers_.emplace_back(connect(), rows_);
+  EXPECT_EQ(entries_after_turns(0), 0);
+  const std::size_t copied = entries_after_turns(3 * 256 * (16 << 10)) - 1;  // Less the note.
+  EXPECT_GT(copied, 0);
+  EXPECT_LT(copied, kRows / 3);
+
+  readers_.clear();
+  move_.reset();
+  restart();
+  EXPECT_EQ(entries_after_turns(0), copied + 1);
+  EXPECT_EQ(verify(client().transaction.newest_view(), rows_), copied);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MovingRows, testing::Range(0, 8));

@@ -6,6 +6,7 @@ import psycopg
 import pytest
 from harness import wait_until
 from oracle import postgres_session
+from small_disks import filled, move_to_small_disk, needs_own_mounts
 from test_definitions_across_releases import change_program
 from test_dumping_postgresql import conninfo
 
@@ -75,6 +76,20 @@ def test_existing_rows_move_unnoticed_through_a_failover(cluster):
     wait_until(lambda: cluster.rows(same) == before and share_apart(cluster, "t") > 0.9,
                "the new primary has moved them, and merged the leaves")
     assert cluster.rows(same) == before
+
+
+@needs_own_mounts
+def test_a_move_waits_for_ample_room(start_cluster):
+    node = start_cluster(replicas=0)
+    folder = move_to_small_disk(node, 0, megabytes=1200)
+    node.psql(f"""CREATE TABLE t (id int PRIMARY KEY, n int, body text);
+                  INSERT INTO t SELECT g, g, {WIDE} FROM generate_series(1, 4000) g""")
+    with filled(folder, 400 << 20):
+        node.psql("ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
+        wait_until(lambda: "no more wide values" in (node.folder / "node0.log").read_text(),
+                   "the move has paused")
+        assert share_apart(node, "t") < 0.01
+    wait_until(lambda: share_apart(node, "t") > 0.9, "it has gone on")
 
 
 def test_a_new_rows_side_entry_needs_no_read(start_cluster):
