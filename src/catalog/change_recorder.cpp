@@ -111,8 +111,9 @@ void ChangeRecorder::finish(const WriteContext& context) {
 // The new row names itself, unless its key has changed or is one of the values that it leaves out.
 // 2.5 and 2.50 are one key here, but need not be to a consumer.
 bool ChangeRecorder::needs_old_row(const txn::Entry& old, const txn::Entry& row) {
-  if (table_.replica_identity != ReplicaIdentity::kDefault || table_.declared_primary_key() == nullptr ||
-      table_.declared_primary_key()->is_deferrable() || old.key != row.key) {
+  if (table_.replica_identity != ReplicaIdentity::kDefault ||
+      table_.declared_primary_key() == nullptr || table_.declared_primary_key()->is_deferrable() ||
+      old.key != row.key) {
     return true;
   }
   return std::ranges::any_of(identity_, [&](ColumnPosition position) {

@@ -1,5 +1,6 @@
-// Fetches together the leaves that some new rows will need: their table's, their side entries', their indexes' and their
-// parents'. Otherwise each miss would wait for the one before it. Not thread-safe.
+// Fetches together the leaves that some new rows will need: their table's, their side entries',
+// their indexes' and their parents'. Otherwise each miss would wait for the one before it. Not
+// thread-safe.
 //
 // This only fills the cache, and a wrong guess changes no answer. It leaves out the indexes whose
 // keys have to be computed, and partitioned tables.

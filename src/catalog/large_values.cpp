@@ -220,7 +220,9 @@ void LargeValueChanges::write_side_entry(txn::Transaction& transaction, const tx
   }
   if (!side_.empty()) {
     put_side_entry(transaction, view, tree, {side_key(new_key), side_},
-                   is_replaced ? Expect::kEntry : is_key_unused_ ? Expect::kUnusedKey : Expect::kNone);
+                   is_replaced      ? Expect::kEntry
+                   : is_key_unused_ ? Expect::kUnusedKey
+                                    : Expect::kNone);
   }
 }
 

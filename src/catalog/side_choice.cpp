@@ -41,7 +41,8 @@ bool may_get_side_entry(const Table& table, std::span<const types::Value> row) {
   std::size_t other_bytes = 0;
   for (std::size_t position = 0; position < row.size(); ++position) {
     const ColumnStorage storage = table.columns[position].storage;
-    const std::size_t bytes = row[position].has_bytes() ? row[position].as_bytes().size() : kBytesOfNumber;
+    const std::size_t bytes =
+        row[position].has_bytes() ? row[position].as_bytes().size() : kBytesOfNumber;
     if (bytes >= kWideBytes && storage == ColumnStorage::kExternal) {
       return true;
     }
@@ -63,7 +64,8 @@ SideChoice::SideChoice(const Table& table, const Table& measured, Of rows)
   if (side_debugging() == SideDebugging::kLater && rows == Of::kNewRows) {
     return;
   }
-  const Columns primary = table.declared_primary_key() != nullptr ? table.declared_primary_key()->uses : Columns();
+  const Columns primary =
+      table.declared_primary_key() != nullptr ? table.declared_primary_key()->uses : Columns();
   const std::vector<ColumnPosition> keys = columns_of_keys(table);
   for (const ColumnPosition position : table.live_columns()) {
     const Column& column = table.columns[position];

@@ -165,10 +165,14 @@ SideMove::Progress SideMove::step(std::uint64_t room) {
     Work work{transaction, changes, view, *table, {manager_, store_, *table}};
     bool has_got_on = advance(work);
     const bool has_place = uncopied_ && ranges_.size() < kMostRanges;
-    const bool copies = has_place && std::cmp_less(std::ranges::count(ranges_, Stage::kCopied, &Range::stage), most_ranges_copied(room));
+    const bool copies =
+        has_place && std::cmp_less(std::ranges::count(ranges_, Stage::kCopied, &Range::stage),
+                                   most_ranges_copied(room));
     has_got_on |= has_place && !copies && take_up_next(work);
     const bool has_ended = !uncopied_ && ranges_.empty();
-    const bool needs_transaction = copies || has_ended || !std::ranges::all_of(ranges_, &std::optional<TxnId>::has_value, &Range::awaited);
+    const bool needs_transaction =
+        copies || has_ended ||
+        !std::ranges::all_of(ranges_, &std::optional<TxnId>::has_value, &Range::awaited);
     if (!needs_transaction || store_.refuses_writes() ||
         !transaction.lock_table(table_, txn::TableLock::kWrite, txn::WaitPolicy::kNoWait) ||
         transaction.newest_schema_version() != view.schema_version()) {
@@ -252,7 +256,8 @@ bool SideMove::take_up_next(Work& work) {
   std::vector<txn::Entry> entries;
   Keys keys = read_next(work, entries);
   std::string unused;
-  may_have_copies_ahead_ = entries.empty() || work.sides().read(entries[entries.size() / 2].key, unused);
+  may_have_copies_ahead_ =
+      entries.empty() || work.sides().read(entries[entries.size() / 2].key, unused);
   if (may_have_copies_ahead_) {
     add_range(std::move(keys), work.changes.last_id());
   }

@@ -52,8 +52,9 @@ class SideMove {
   // Does a few milliseconds of work, and waits for no lock. It has also ended if the table has been
   // dropped or rewritten. After an error, only a new move can go on.
   //
-  // Values are stored twice until their rows are stripped, which an old snapshot puts off. So it has
-  // only a small share of `room` copied at a time. With none, it still strips what has been copied.
+  // Values are stored twice until their rows are stripped, which an old snapshot puts off. So it
+  // has only a small share of `room` copied at a time. With none, it still strips what has been
+  // copied.
   Progress step(std::uint64_t room);
 
   std::uint64_t rows_moved() const { return rows_moved_; }
@@ -87,7 +88,7 @@ class SideMove {
   std::optional<Keys> uncopied_;
   const std::optional<std::string> upper_;
   bool may_have_copies_ahead_ = true;  // Of an earlier move.
-  std::deque<Range> ranges_;  // In the order of their keys.
+  std::deque<Range> ranges_;           // In the order of their keys.
   std::uint64_t rows_moved_ = 0;
   std::uint64_t rows_read_ = 0;
 };

@@ -143,8 +143,9 @@ class SideMover {
     const std::uint64_t before = std::exchange(room_, 0);
     room_ = txn::room_for_chores(store_);
     if (room_ == 0 && before != 0 && Clock::now() >= next_warning_) {
-      spdlog::warn("no more wide values are moved until the disks have more room, or less log and "
-                   "fewer old versions are kept");
+      spdlog::warn(
+          "no more wide values are moved until the disks have more room, or less log and "
+          "fewer old versions are kept");
       next_warning_ = after(pace_.longest_rest);
     }
   }

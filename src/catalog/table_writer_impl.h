@@ -170,7 +170,8 @@ class TableWriter::Impl {
   void change_tokens(const WriteContext& context, IndexEntries& index, std::string_view old_key,
                      std::string_view new_key);
   void erase_entry(const WriteContext& context, IndexEntries& index, const txn::Entry& entry);
-  void finish_insert(const WriteContext& context, Row row, const txn::Entry& stored, bool row_key_is_unused);
+  void finish_insert(const WriteContext& context, Row row, const txn::Entry& stored,
+                     bool row_key_is_unused);
   std::optional<std::string_view> claim(const WriteContext& context, const Index& arbiter, Row row,
                                         const txn::Entry& stored);
   txn::Outcome write_update(const WriteContext& context, const txn::Entry& old,

@@ -23,8 +23,9 @@ std::uint64_t reserve_of(std::uint64_t capacity) {
 }
 
 // Visits each disk that must hold it, with how many shards' worth.
-void for_each_disk(const Core& core, Kept what,
-                   absl::FunctionRef<void(std::uint64_t capacity, std::uint64_t available, unsigned shards)> fit) {
+void for_each_disk(
+    const Core& core, Kept what,
+    absl::FunctionRef<void(std::uint64_t capacity, std::uint64_t available, unsigned shards)> fit) {
   const pages::Room& room = core.forest.pool.room();
   bool has_any = false;
   for (const auto& [disk, shards] : room.peers_to_fit()) {
@@ -92,7 +93,8 @@ std::uint64_t room_for_chores(Core& core) {
   std::uint64_t least = UINT64_MAX;
   for (const Kept what : {Kept::kLog, Kept::kPages}) {
     for_each_disk(core, what, [&](std::uint64_t capacity, std::uint64_t available, unsigned) {
-      least = std::min(least, available - std::min(available, reserve_of(capacity) + kLeastReserve));
+      least =
+          std::min(least, available - std::min(available, reserve_of(capacity) + kLeastReserve));
     });
   }
   const bool keeps_much = raw(core.log.appended()) > raw(core.log.oldest()) + kMostKeptLog ||

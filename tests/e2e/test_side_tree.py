@@ -47,7 +47,8 @@ def test_a_dump_keeps_the_settings_and_a_restore_obeys_them(start_cluster, tmp_p
     with postgres_session() as postgres:
         restored = baton("restore", "-f", tmp_path / "dump", "-d", conninfo(postgres))
         assert restored.returncode == 0, restored.stderr
-        assert postgres.execute("TABLE t ORDER BY id").fetchall() == source.rows("TABLE t ORDER BY id")
+        everything = "TABLE t ORDER BY id"
+        assert postgres.execute(everything).fetchall() == source.rows(everything)
 
 
 @pytest.mark.sanitize

@@ -126,7 +126,9 @@ class SchemaReader {
     for (const auto& [oid, table] : tables_) {
       definitions().before_rows.push_back({create_table(table), {table.object}});
       if (const auto order = row_orders_.find(oid); order != row_orders_.end()) {
-        definitions().before_rows.push_back({fmt::format("ALTER TABLE ONLY {} SET (row_order = {})", table.name, order->second), {table.object}});
+        definitions().before_rows.push_back(
+            {fmt::format("ALTER TABLE ONLY {} SET (row_order = {})", table.name, order->second),
+             {table.object}});
       }
       for (const Column& column : std::views::values(table.columns)) {
         if (!column.storage.empty()) {
@@ -233,9 +235,11 @@ class SchemaReader {
   void read_options() {
     for (const Row& row :
          connection_.query("SELECT oid, pg_catalog.unnest(reloptions) FROM pg_catalog.pg_class")) {
-      if (row[1].starts_with("row_order=")) {  // It gets a step of its own, which PostgreSQL is spared.
+      if (row[1].starts_with(
+              "row_order=")) {  // It gets a step of its own, which PostgreSQL is spared.
         row_orders_[to_oid(row[0])] = quote_literal(row[1].substr(row[1].find('=') + 1));
-      } else if (const std::size_t equals = row[1].find('='); !row[1].starts_with("user_catalog_table=")) {
+      } else if (const std::size_t equals = row[1].find('=');
+                 !row[1].starts_with("user_catalog_table=")) {
         options_[to_oid(row[0])].push_back(quote_identifier(row[1].substr(0, equals)) + " = " +
                                            quote_literal(row[1].substr(equals + 1)));
       }

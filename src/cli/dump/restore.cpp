@@ -143,7 +143,8 @@ class Loader {
     if (server_ == Server::kPostgres) {
       refuse_waiting_values(manifest.definitions);
       std::erase_if(plan_.objects, [](const Step& step) {
-        return step.sql.starts_with("ALTER TABLE ONLY ") && step.sql.find(" SET (row_order = '") != std::string::npos;
+        return step.sql.starts_with("ALTER TABLE ONLY ") &&
+               step.sql.find(" SET (row_order = '") != std::string::npos;
       });
     }
   }

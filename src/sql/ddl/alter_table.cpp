@@ -203,10 +203,12 @@ class Alteration {
       return save();
     }
     if (target_.index != catalog::kNoOid) {
-      (action.reset ? reset_options : set_options)(index_of(table_, target_.index).options, action.options);
+      (action.reset ? reset_options : set_options)(index_of(table_, target_.index).options,
+                                                   action.options);
       return save();
     }
-    action.reset ? reset_options(table_.options, action.options) : set_table_options(edit_, table_, action.options);
+    action.reset ? reset_options(table_.options, action.options)
+                 : set_table_options(edit_, table_, action.options);
     if (std::ranges::count(action.options, kRowOrderOption, &ast::Option::name) != 0) {
       follow_row_order(edit_, table_);
     }

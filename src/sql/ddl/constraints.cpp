@@ -159,8 +159,8 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   if (!index) {
     return;
   }
-  const bool holds_rows =
-      primary && !index->is_deferrable() && !keeps_order_of_insertion(table) && !(edit.context().as_stored && has_storage(table));
+  const bool holds_rows = primary && !index->is_deferrable() && !keeps_order_of_insertion(table) &&
+                          !(edit.context().as_stored && has_storage(table));
   index->constraint = holds_rows ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
   index->named_primary = primary && !holds_rows;
   index->constraint_oid = edit.new_oid();

@@ -13,8 +13,9 @@ std::optional<std::string_view> row_order_of(const Table& table) {
   const std::string prefix = std::string(kRowOrderOption) + "=";
   const auto found = std::ranges::find_if(
       table.options, [&](const std::string& option) { return option.starts_with(prefix); });
-  return found != table.options.end() ? std::optional(std::string_view(*found).substr(prefix.size()))
-                                      : std::nullopt;
+  return found != table.options.end()
+             ? std::optional(std::string_view(*found).substr(prefix.size()))
+             : std::nullopt;
 }
 
 }  // namespace
