@@ -177,21 +177,30 @@ bool Channel::has_message() const {
   return unread >= sizeof(Length) && unread >= sizeof(Length) + load<Length>(&in_[begin_]);
 }
 
+bool Channel::await_message(Deadline deadline) {
+  return end_ > begin_ || read_more(sizeof(Length), deadline);
+}
+
 // The buffer grows to twice the longest message, so that one read can bring in several.
-void Channel::fill(std::size_t bytes, Patience& patience, Meanwhile meanwhile) {
-  if (end_ - begin_ >= bytes) {
-    return;
+bool Channel::read_more(std::size_t wanted_bytes, Deadline deadline) {
+  if (begin_ != 0) {
+    std::memmove(in_.data(), in_.data() + begin_, end_ - begin_);
+    end_ -= std::exchange(begin_, 0);
   }
-  std::memmove(in_.data(), in_.data() + begin_, end_ - begin_);
-  end_ -= std::exchange(begin_, 0);
-  in_.resize(std::max({in_.size(), 2 * bytes, std::size_t{4096}}));
-  while (end_ < bytes) {
-    const auto got =
-        socket_.read_some(std::span(in_).subspan(end_), patience.deadline(), interruptible_);
-    if (got.value_or(0) == 0) {
-      throw runtime::NetworkError(got ? "the connection was closed" : "the peer went silent");
+  in_.resize(std::max({in_.size(), 2 * wanted_bytes, std::size_t{4096}}));
+  const auto got = socket_.read_some(std::span(in_).subspan(end_), deadline, interruptible_);
+  if (got == 0) {
+    throw runtime::NetworkError("the connection was closed");
+  }
+  end_ += got.value_or(0);
+  return got.has_value();
+}
+
+void Channel::fill(std::size_t bytes, Patience& patience, Meanwhile meanwhile) {
+  while (end_ - begin_ < bytes) {
+    if (!read_more(bytes, patience.deadline())) {
+      throw runtime::NetworkError("the peer went silent");
     }
-    end_ += *got;
     if (end_ < bytes) {
       meanwhile();
       patience.renew();

@@ -58,6 +58,8 @@ class Channel {
   // Valid until the next call. `meanwhile` runs whenever a part has come and more is to follow.
   using Meanwhile = absl::FunctionRef<void()>;
   std::string_view receive(Deadline deadline, Meanwhile meanwhile = [] {});
+  // Returns whether the next message has begun to arrive by the deadline.
+  bool await_message(Deadline deadline);
   // Whether receive() would return without reading from the socket.
   bool has_message() const;
 
@@ -73,6 +75,7 @@ class Channel {
                           Deadline deadline);
   void write(std::string_view bytes, Patience& patience,
              const std::function<bool()>& is_peer_there = {});
+  bool read_more(std::size_t wanted_bytes, Deadline deadline);
   void fill(std::size_t bytes, Patience& patience, Meanwhile meanwhile);
 
   runtime::Socket socket_;

@@ -12,6 +12,10 @@ unsigned worker_count() {
 
 unsigned worker_number() { return Worker::current() != nullptr ? Worker::current()->index() : 0; }
 
+bool is_on_worker() { return Fiber::running() != nullptr; }
+
+void stay_awake(Duration duration) { Worker::current()->stay_awake(duration); }
+
 bool is_idle(unsigned worker) { return Worker::current()->siblings[worker]->is_asleep(); }
 
 std::shared_ptr<Task> spawn_on(unsigned worker, absl::AnyInvocable<void()> body) {

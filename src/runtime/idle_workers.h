@@ -13,6 +13,13 @@ namespace baton::runtime {
 unsigned worker_count();
 unsigned worker_number();
 
+// Whether the caller is a fiber.
+bool is_on_worker();
+
+// From a fiber that expects a message very soon: for so long its worker polls in place of sleeping.
+// Waking a core takes longer than a round trip to a near peer does.
+void stay_awake(Duration duration);
+
 // From a fiber. Whether that worker is asleep at this moment.
 bool is_idle(unsigned worker);
 

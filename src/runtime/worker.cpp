@@ -264,6 +264,9 @@ int attach_to_worker(Poller& poller) {
 }
 
 void Worker::sleep() {
+  if (now_ < awake_until_) {
+    return poll(0);
+  }
   // Requests that came during the round can still make the next batch.
   if (rhythm_.is_kept() && now_ - last_poll_ > kLongestUnseenBeforeNap) {
     return poll(0);

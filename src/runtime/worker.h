@@ -60,6 +60,7 @@ class Worker {
 
   // From one of this worker's fibers.
   void wake_by(Fiber& fiber, Deadline deadline);
+  void stay_awake(Duration duration) { awake_until_ = now_ + duration; }
   Duration busy_time() const { return busy_time_; }
   void yield(Fiber& fiber);
   void yield_if_due(Fiber& fiber);
@@ -105,6 +106,7 @@ class Worker {
   Deadline counted_until_;    // Its last yield point.
   Duration slice_ends_at_{};  // A value of its `worked`.
   Deadline last_poll_;
+  Deadline awake_until_;
   Deadline round_ends_at_;
   std::size_t left_in_round_ = 0;  // Of the fresh fibers that were ready as it began.
   Duration busy_time_{};

@@ -4,11 +4,13 @@
 #include <atomic>
 #include <cstdint>
 #include <ctime>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/ids.h"
 #include "runtime/sync.h"
 #include "runtime/wait_event.h"
+#include "txn/worker_lines.h"
 
 namespace baton::txn {
 
@@ -52,7 +54,7 @@ class ReadLease {
   // Has that round begun, without waiting for it.
   void ask_for(Round round) {
     if (!is_confirmed(round)) {
-      wanted_.advance(raw(round));
+      lines_.ask_for(raw(round));
     }
   }
   // Asks for it too, and returns whether it came in time. Interruptible.
@@ -73,6 +75,12 @@ class ReadLease {
                  runtime::Interruptible::kNo);
     return Round{++begun_};
   }
+  // The same for a worker's line, but it begins none if nobody has asked.
+  std::optional<Round> begin_round(WorkerLines::Line& line, Deadline deadline) {
+    return line.await_question(confirmed_, deadline) ? std::optional(Round{++begun_})
+                                                     : std::nullopt;
+  }
+  WorkerLines& lines() { return lines_; }
   void confirm(Round round) { confirmed_.advance(raw(round)); }
   // Ends every wait in begin_round(), now and later.
   void stop_asking() { wanted_.advance(UINT64_MAX); }
@@ -86,6 +94,7 @@ class ReadLease {
   std::atomic<std::uint64_t> begun_ = 0;
   runtime::Watermark wanted_;
   runtime::Watermark confirmed_;
+  WorkerLines lines_{wanted_};
 };
 
 }  // namespace baton::txn

@@ -72,9 +72,10 @@ void Leading::lead(const Duty& duty) {
     role_state_.duty = duty;
     role_state_.trusted = true;
   });
-  const Confirmer confirmer(keeper_.store()->read_lease(), peers_, duty.epoch, [&] {
-    const RoleLock lock(role_state_);
-    return role_state_.supersedes(duty) ? Names{} : role_state_.orders->counted;
+  Confirmer confirmer(keeper_.store()->read_lease(), peers_, duty.epoch, [&](std::size_t seat) {
+    const RoleLock lock(role_state_, RoleLock::Yielding{});
+    const Names& counted = role_state_.orders->counted;
+    return role_state_.supersedes(duty) || seat >= counted.size() ? "" : counted[seat];
   });
   // promote() would wait for this too, but could not be called off.
   while (!keeper_.store()->wait_published(first, after(20ms))) {

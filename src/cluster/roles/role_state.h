@@ -15,6 +15,7 @@
 
 #include "base/thread_mutex.h"
 #include "cluster/protocol/types.h"
+#include "runtime/task.h"
 
 namespace baton::cluster {
 
@@ -29,6 +30,9 @@ class RoleState;
 class ABSL_SCOPED_LOCKABLE RoleLock : public std::unique_lock<std::mutex> {
  public:
   explicit RoleLock(RoleState& role_state) ABSL_EXCLUSIVE_LOCK_FUNCTION(kRoleCapability);
+  // For a fiber, whose worker must go on with others meanwhile.
+  struct Yielding {};
+  RoleLock(RoleState& role_state, Yielding) ABSL_EXCLUSIVE_LOCK_FUNCTION(kRoleCapability);
   ~RoleLock() ABSL_UNLOCK_FUNCTION() {}
 
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { unique_lock::lock(); }
@@ -88,5 +92,12 @@ class RoleState {
 };
 
 inline RoleLock::RoleLock(RoleState& role_state) : unique_lock(role_state.mutex_) {}
+
+inline RoleLock::RoleLock(RoleState& role_state, Yielding /*tag*/) WITHOUT_LOCK_CHECKS
+    : unique_lock(role_state.mutex_, std::defer_lock) {
+  for (runtime::Backoff backoff; !try_lock();) {
+    backoff.pause();
+  }
+}
 
 }  // namespace baton::cluster
