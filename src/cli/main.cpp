@@ -1,5 +1,7 @@
 #include <re2/re2.h>
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -16,6 +18,9 @@ void allow_many_open_files() {
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
+    // Once there are threads, each doubling of the table of descriptors stops its caller for 20 ms.
+    constexpr rlim_t kUsualMost = 1 << 14;
+    close(fcntl(STDERR_FILENO, F_DUPFD, std::min(limit.rlim_max, kUsualMost) - 1));
   }
 }
 

@@ -71,6 +71,10 @@ void Confirmer::converse(std::size_t seat, absl::FunctionRef<void(Ask)> use) try
       return false;
     }
     lease_.confirm(round);
+    if (line != nullptr) {
+      static const Duration spin = knob("X_SPIN_C") * 1us;
+      runtime::stay_awake(spin);
+    }
     return !stop_.stop_requested();
   });
 } catch (const runtime::NetworkError& error) {
@@ -129,7 +133,7 @@ void Confirmer::open_line() try {
 // Workers share out the voters, if both are near.
 void Confirmer::run_line() {
   runtime::begin_short_work();
-  std::size_t seat = knob("X_ONE") != 0 ? 0 : runtime::worker_number() % kSeats;
+  std::size_t seat = knob("X_TWO") == 0 ? 0 : runtime::worker_number() % kSeats;
   seat = is_near(seat) ? seat : kSeats - 1 - seat;
   if (!is_near(seat)) {
     return;
@@ -159,7 +163,11 @@ void confirm_primary(replication::Channel& channel, const Peers& peers,
     }
     channel.send({}, after(kSilenceLimit));
     static const Duration spin = knob("X_SPIN_V") * 1us;
-    runtime::stay_awake(spin);
+    thread_local Deadline last_answer;
+    const Deadline now = Clock::now();
+    if (now - std::exchange(last_answer, now) < spin) {
+      runtime::stay_awake(spin);
+    }
   }
 }
 
