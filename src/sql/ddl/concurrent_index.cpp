@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 #include <vector>
 
 #include "base/schedule_point.h"
@@ -47,32 +48,48 @@ struct Snapshot {
   CatalogPtr catalog;
 };
 
-// A snapshot's rows, with the keys of their index entries.
+// Looks up the keys of the index entries that some rows have in a snapshot.
 class IndexedRows {
  public:
   IndexedRows(Edit& edit, const Snapshot& snapshot, const Table& table, const Index& index)
-      : compiler_(*snapshot.catalog, edit.context().functions),
+      : view_(snapshot.view),
+        tree_(table.tree),
+        compiler_(*snapshot.catalog, edit.context().functions),
         entries_(table, index, compiler_),
-        cursor_(snapshot.view, table, index.uses),
-        has_row_(cursor_.next()) {}
+        reader_(table, index.uses),
+        row_(table.columns.size()) {}
 
-  void count_rows_in(runtime::Progress& progress) { cursor_.count_rows_in(progress); }
-  const txn::Entry* row() const { return has_row_ ? &cursor_.entry() : nullptr; }
-  bool needs_side_entry() { return cursor_.needs_side_entry(); }
-  void advance() { has_row_ = cursor_.next(); }
+  // The keys must last until the next call.
+  void read(std::span<const std::string_view> keys) {
+    keys_ = keys;
+    stored_.reset();
+    values_.assign(keys.size(), std::nullopt);
+    view_.of(tree_).read_many(keys, stored_, values_);
+  }
 
-  std::vector<std::string> entry_keys() {
+  // For one of those. None if the snapshot has no such row.
+  std::vector<std::string> entry_keys(std::size_t number) {
     std::vector<std::string> keys;
-    entries_.for_each_entry(cursor_.decode(), row()->key, cursor_.arena(), buffer_,
-                            [&](const txn::Entry& entry) { keys.emplace_back(entry.key); });
+    if (values_[number]) {
+      scratch_.reset();
+      reader_.read_row({keys_[number], *values_[number]}, view_, scratch_, row_);
+      entries_.for_each_entry(row_, keys_[number], scratch_, buffer_,
+                              [&](const txn::Entry& entry) { keys.emplace_back(entry.key); });
+    }
     return keys;
   }
 
  private:
+  const txn::View& view_;
+  const TreeId tree_;
   exec::ShapeCompiler compiler_;
   catalog::IndexEntries entries_;
-  RowCursor cursor_;
-  bool has_row_;
+  catalog::RowReader reader_;
+  std::vector<types::Value> row_;
+  std::span<const std::string_view> keys_;
+  std::vector<std::optional<std::string_view>> values_;
+  Arena stored_;
+  Arena scratch_;
   std::string buffer_;
 };
 
@@ -81,27 +98,51 @@ struct Repair {
   std::vector<std::string> built_keys;  // Of the entries that step 1 made.
 };
 
-// Moves both on until the batch is full or both have ended.
-void find_repairs(IndexedRows& before, IndexedRows& after, std::deque<Repair>& batch) {
-  while (batch.size() < kBatchRows && (before.row() != nullptr || after.row() != nullptr)) {
-    const txn::Entry* was = before.row();
-    const txn::Entry* now = after.row();
-    const int order = was == nullptr ? 1 : now == nullptr ? -1 : was->key.compare(now->key);
-    if (order != 0 || was->value != now->value || before.needs_side_entry()) {
-      std::vector<std::string> built =
-          order <= 0 ? before.entry_keys() : std::vector<std::string>();
-      if (order >= 0 ? built != after.entry_keys() : !built.empty()) {
-        batch.push_back({std::string(order <= 0 ? was->key : now->key), std::move(built)});
+// Finds the rows whose entries differ between two snapshots. Any such row has a version that the
+// first does not see, so one pass over the stamps shows which to compare.
+class RepairFinder {
+ public:
+  RepairFinder(Edit& edit, const Snapshot& first, const Table& table, const Index& built,
+               const Snapshot& second, catalog::Relation published)
+      : progress_(pass_over(first.view, table, "index validation: scanning table")),
+        scan_(first.view.of(table.tree), {}, txn::Direction::kForward),
+        before_(edit, first, table, built),
+        after_(edit, second, *published.table, *published.index) {
+    catalog::RowReader(table, {}).add_wanted(no_columns_);
+    scan_.want(no_columns_);
+    scan_.only_read();
+    scan_.show_unseen_changes();
+  }
+
+  // Adds to the batch until that is full or the table has ended.
+  void fill(std::deque<Repair>& batch) {
+    std::vector<std::string_view> changed;
+    while (batch.size() < kBatchRows && !has_ended_) {
+      const std::span<const txn::Entry> entries = scan_.next(kBatchRows);
+      has_ended_ = entries.empty();
+      progress_.add(entries.size());
+      changed.clear();
+      for (const txn::Entry& entry : entries | std::views::filter(txn::Scan::is_unseen_change)) {
+        changed.push_back(entry.key);
+      }
+      before_.read(changed);
+      after_.read(changed);
+      for (std::size_t i = 0; i < changed.size(); ++i) {
+        if (std::vector<std::string> built = before_.entry_keys(i); built != after_.entry_keys(i)) {
+          batch.push_back({std::string(changed[i]), std::move(built)});
+        }
       }
     }
-    if (order <= 0) {
-      before.advance();
-    }
-    if (order >= 0) {
-      after.advance();
-    }
   }
-}
+
+ private:
+  runtime::Progress progress_;
+  tree::Wanted no_columns_;
+  txn::Scan scan_;
+  IndexedRows before_;
+  IndexedRows after_;
+  bool has_ended_ = false;
+};
 
 // Takes the repairs that it makes off the batch. Only the first row is waited for, so that it does
 // not wait while it holds up others.
@@ -163,12 +204,9 @@ void repair(Edit& edit, const Snapshot& first, const Table& table, const Index& 
   if (!published) {
     return;
   }
-  runtime::Progress progress(pass_over(first.view, table, "index validation: scanning table"));
-  IndexedRows before(edit, first, table, built);
-  before.count_rows_in(progress);
-  IndexedRows after(edit, second, *published->table, *published->index);
+  RepairFinder finder(edit, first, table, built, second, *published);
   std::deque<Repair> batch;
-  for (find_repairs(before, after, batch); !batch.empty(); find_repairs(before, after, batch)) {
+  for (finder.fill(batch); !batch.empty(); finder.fill(batch)) {
     schedule_point("ddl.concurrent_index.before_repairs");
     edit.transaction().lock_table(table.oid, txn::TableLock::kWrite);
     const CatalogPtr newest = edit.catalog();

@@ -31,8 +31,24 @@ void HeldEntries::write_if_due(const catalog::WriteContext& context) {
     }
     bytes += pending.records.reserved_bytes() + 2 * pending.entries.capacity() * sizeof(SortEntry);
   }
-  if (has_waited_long() || !memory_.allows(bytes)) {
+  if (has_waited_long()) {
     finish(context);
+  } else if (!memory_.allows(bytes)) {
+    make_room(context);
+  }
+}
+
+void HeldEntries::give_up_unordered(
+    absl::FunctionRef<void(std::size_t tree, std::string_view key)> take) {
+  for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
+    if (Pending& pending = trees_[tree]; !pending.rising) {
+      for (const SortEntry& entry : pending.entries) {
+        take(tree, entry.key());
+      }
+      pending.entries.clear();
+      pending.records.reset();
+      pending.rising = true;
+    }
   }
 }
 

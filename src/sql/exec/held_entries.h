@@ -2,6 +2,8 @@
 // order, so that a leaf is found and read once for all the entries that it gets.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <deque>
 #include <string>
@@ -26,6 +28,12 @@ class HeldEntries : protected catalog::EntrySink {
   void add(std::size_t tree, const txn::Entry& entry) override;
   bool came_in_order(std::size_t tree) const { return trees_[tree].rising; }
   virtual bool has_waited_long() const { return false; }
+  // Called when memory is short.
+  virtual void make_room(const catalog::WriteContext& context) { finish(context); }
+  // Hands over, unsorted, and forgets the keys of each tree whose entries have not come in order.
+  void give_up_unordered(absl::FunctionRef<void(std::size_t tree, std::string_view key)> take);
+  // Call only while it holds no entries.
+  void release_memory() { memory_.release(); }
   // Writes some of `rising` from `done` on, and moves that past them.
   virtual void write_some(const catalog::WriteContext& context, std::size_t tree,
                           std::span<const SortEntry> rising, std::size_t& done) = 0;

@@ -119,5 +119,19 @@ TEST(Spill, RefusesAValueThatOutgrowsMemory) {
   EXPECT_EQ(cramped.run("SELECT count(*) FROM a").first_value, "9000");
 }
 
+TEST(SpilledDelete, ErasesEachIndexEntry) {
+  const std::string indexes = R"(CREATE INDEX ON a (k); CREATE UNIQUE INDEX ON a (md5(id::text));
+                                 CREATE INDEX ON a (amount); CREATE INDEX ON a ((id % 7000)))";
+  const std::string change = "DELETE FROM a WHERE id % 10 <> 0";
+  Database database(kLittleMemory);
+  EXPECT_EQ(database.run(indexes).error, "");
+  EXPECT_EQ(database.run(change).error, "");
+  EXPECT_EQ(database
+                .run(R"(SELECT 1 / (baton_check('a') = '{}')::int,
+                               1 / (count(*) = 900)::int FROM a WHERE amount > 0)")
+                .error,
+            "");
+}
+
 }  // namespace
 }  // namespace baton::test
