@@ -66,3 +66,12 @@ A fixed rate would be wrong for any other network, so the build waits for the sa
 
 On one node the longest stalls were 38 and 57 ms. The steps without a yield point were doubling the sort's
 array and freeing it. The first now yields, and the second runs on another thread. They fell to 16 and 7 ms.
+
+## One pass over the stamps
+
+The repair read the whole table under both snapshots, and decoded every row twice. But a row can differ only if it has a version that the first
+snapshot does not see. So one scan now looks at stamps alone, and only those rows are looked up.
+
+On 1.1 million of the [ledger's](ledger.md) payments with 160 MB, one run each, the node's CPU for the whole build fell by about a fifth. Its reads did not fall, since the
+two scans had shared their leaves, and on a busy machine nor did its time. The build still syncs the log 1,536 times and uses one core, both for the writers' sake.
+Taking the changed keys from the version store would save the second pass altogether, but would lose to the scan under heavy writing. It was not built.

@@ -46,8 +46,7 @@ One run each, and nothing was timed. Questions are the segments that the primary
 
 The last row's difference is noise. Each voter has one question under way at most, so the cost for a payment falls as the load or the distance rises.
 
-Both voters are asked each time, which is why one client's three changes take six questions. Asking the second only when the first is late would halve that.
-It would also make a busy primary's replies wait for the rest of a round more often, so it needs timing between machines, and was not tried.
+Both voters are asked each time, which is why one client's three changes take six questions. A busy worker now [asks only one](#making-a-round-quick).
 
 ## Timed on an idle machine
 
@@ -63,3 +62,56 @@ The ranges of the interactive rates do not overlap, and those of the pipelined o
 
 `--size 10gb --seconds 40` ran three times each for 0.5.0 and `ba1d73e3`. After its first 2 s, the writes' p99 was 23, 21 and 19 ms before, and is now 286, 18 and 3,642 ms.
 The first of those lost 1.8 cores to the host. The last committed only 37,011 payments a second, and its cause is unknown. The longest stall rose from 158–198 ms to 249–322 ms.
+
+## Making a round quick
+
+Turning the changes below off again showed that confirmations were indeed the cost. It also doubled the night's stall at its start, where 1,024
+sessions prepare their statements one at a time. A `Parse` that succeeds says that its tables exist, and no round can serve two requests of
+which one follows the other's reply. So the round itself had to get cheaper.
+
+A round woke four threads: the asker, the voter, the asker again and the worker. On these virtual machines a wake-up takes about 50 µs, and the
+messages about 10. So a confirmation cost more than the client's own round trip, and a hot row is held through one or two of them.
+
+| Step | What it removes |
+|---|---|
+| **Lines.** A worker that asks 20 times in 100 ms gets a fiber and a connection to one voter. The threads stay for the rest, and for a line that is 1 ms late | Two wake-ups, and half of the messages |
+| **Priority.** The voter answers at the priority of commits | Its wait behind reports |
+| **The voter polls** for 200 µs after an answer, if the last two questions were that close. All lines go to one voter, so that they are | Its wake-up |
+| **The worker polls** for 100 µs after a question, and for 200 µs after the answer, if the last answer took under 400 µs | Its wake-up, and that for the client's next request |
+
+The commits "Try lines from each worker to a voter" and "Try one voter, a higher priority and longer polling" have a switch for each. They ran in turn
+with 0.5.0 on 32 cores, three times for 3 or 4 s, with `--only writes --replicas 2 --rate max --form interactive`. Payments a second:
+
+| First trial, 500,000 accounts, lines to both voters | Zipfian | `--skew house` |
+|---|---|---|
+| 0.5.0 | 37,100, 36,400, 32,900* | 8,700, 8,500, 7,100* |
+| The threads alone | 20,600, 19,800, 13,500* | 5,000, 4,800, 4,500* |
+| Lines | 24,500, 22,800, 10,300* | 5,700, 5,500, 4,400* |
+| And voters poll for 100 µs | 27,100, 27,700, 23,700* | 6,000, 6,100, 5,400* |
+| And workers poll for 60 µs, and ask before their other requests | 29,600, 25,900, 16,200* | 6,500, 5,800, 4,600* |
+
+| Second trial, 300,000 accounts, lines to one voter | Zipfian | `--skew house` | The primary's cores, there |
+|---|---|---|---|
+| 0.5.0 | 42,100, 24,200*, 12,500* | 9,900, 7,000*, 6,400* | 3.0 |
+| The voter polls | 28,100, 16,800*, 17,800* | 6,600, 4,800*, 4,600* | 2.8 |
+| And the worker, for the answer | 28,000, 16,400*, 18,600* | 7,500, 5,300*, 5,400* | 3.1 |
+| **And after the answer** (kept) | 29,200, 23,600*, 18,100* | 8,700, 7,400*, 6,000* | 4.4 |
+| And it asks before its other requests | 28,600, 14,100*, 14,700* | 7,900, 4,600*, 6,600* | 4.1 |
+
+| The longest stall of `--size full --accounts 300000 --seconds 6`, in ms | |
+|---|---|
+| 0.5.0 | 157, 570*, 542* |
+| The threads alone | 339, 306*, 777* |
+| Lines and priority | 252, 230*, 661* |
+| **And all the polling** | 199, 175*, 624* |
+
+A star marks a round of runs in which the host kept the machine's cores waiting for 12 to 88 s in all, so the second trial rests on one quiet round.
+In that, the hot row has **0.87** of 0.5.0's rate and Zipfian payments **0.69**, where the threads alone had 0.57 and 0.55 in the first. The target was 1.
+Zipfian payments fill the primary's cores, where polling gains nothing and each question still costs a system call. The price is a core on one voter, and up to 1.4 on the primary.
+The rule for when a worker polls was added after the trials, and nothing was timed between machines.
+
+| Also | |
+|---|---|
+| Lines brought stalls of 25 to 30 ms | They were gone in the second trial, which grows the table of descriptors before any thread starts. The likely cause is the kernel's wait for a grace period as it doubles that |
+| Counting the log's acknowledgements as confirmations | Not built. They come after the voter's sync, so a question sent at the same time is always back first |
+| Not asking if another worker's question will do | Not tried. It is the next thing for Zipfian payments, and trades a system call for a wake-up |

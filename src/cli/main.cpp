@@ -1,5 +1,5 @@
-#include <re2/re2.h>
 #include <fcntl.h>
+#include <re2/re2.h>
 #include <sys/resource.h>
 #include <unistd.h>
 

@@ -86,7 +86,7 @@ bool Acceptor::make_room() {
 }
 
 void Acceptor::accept_peers() {
-  runtime::describe_thread("peers", std::getenv("X_LOW") ? runtime::Priority::kOrdinary : runtime::Priority::kCommits);  // Beacons come this way, so it goes before queries.
+  runtime::describe_thread("peers");  // Beacons come this way, so it goes before queries.
   while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
     if (make_room()) {
       try {

@@ -14,7 +14,11 @@ unsigned worker_number() { return Worker::current() != nullptr ? Worker::current
 
 bool is_on_worker() { return Fiber::running() != nullptr; }
 
-void stay_awake(Duration duration) { Worker::current()->stay_awake(duration); }
+void stay_awake(Duration duration) {
+  constexpr unsigned kLeastCores = 4;
+  thread_local const bool can_spare_one = allowed_cores() >= kLeastCores;
+  Worker::current()->stay_awake(can_spare_one ? duration : Duration::zero());
+}
 
 bool is_idle(unsigned worker) { return Worker::current()->siblings[worker]->is_asleep(); }
 

@@ -17,7 +17,7 @@ unsigned worker_number();
 bool is_on_worker();
 
 // From a fiber that expects a message very soon: for so long its worker polls in place of sleeping.
-// Waking a core takes longer than a round trip to a near peer does.
+// Waking a core takes longer than a round trip to a near peer does. With few cores it does nothing.
 void stay_awake(Duration duration);
 
 // From a fiber. Whether that worker is asleep at this moment.

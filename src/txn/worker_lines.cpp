@@ -1,7 +1,6 @@
 #include "txn/worker_lines.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "runtime/idle_workers.h"
@@ -64,8 +63,7 @@ void WorkerLines::ask_for(std::uint64_t round) {
   }
   line->wanted_ = std::max(line->wanted_, round);
   if (line->is_waiting_) {
-    static const bool first = std::getenv("X_FIRST") != nullptr;
-    line->task_.unpark(first ? runtime::Turn::kNext : runtime::Turn::kInOrder);
+    line->task_.unpark();
   }
 }
 

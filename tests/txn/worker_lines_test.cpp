@@ -54,15 +54,15 @@ TEST_F(Lines, ClosingEndsTheWait) {
 }
 
 TEST_F(Lines, OnlyAWorkerThatKeepsAskingGetsOne) {
-  int opened = 0;
+  std::atomic<int> opened = 0;
   lines.set_opener([&] { ++opened; });
   for (int round = 1; round <= 1000; ++round) {
     lines.ask_for(round);
   }
   on_a_worker([&] {
     lines.ask_for(1001);
-    EXPECT_EQ(opened, 0);
-    for (int round = 1002; opened == 0; ++round) {
+    EXPECT_EQ(opened.load(), 0);
+    for (int round = 1002; opened.load() == 0; ++round) {
       lines.ask_for(round);
     }
   });

@@ -26,7 +26,10 @@ constexpr Duration kLineIdleLimit = 100ms;
 // What a busy machine adds to a round trip now and then.
 constexpr Duration kRoundTripNoise = 300us;
 
-int knob(const char* name) { return std::getenv(name) != nullptr ? atoi(std::getenv(name)) : 0; }
+// Waking a core takes longer than a round trip to a near voter, so both ends poll for this long:
+// the primary for an answer and then for its client's next request, and the voter for a question
+// (journal/confirming-every-reply.md).
+constexpr Duration kPollingTime = 200us;
 
 }  // namespace
 
@@ -36,9 +39,7 @@ Confirmer::Confirmer(txn::ReadLease& lease, Peers& peers, Epoch epoch, VoterIn v
   for (std::size_t seat = 0; seat < kSeats; ++seat) {
     threads_.emplace_back([this, seat] { run_thread(seat); });
   }
-  if (knob("X_NO_LINES") == 0) {
-    lease_.lines().set_opener([this] { open_line(); });
-  }
+  lease_.lines().set_opener([this] { open_line(); });
 }
 
 Confirmer::~Confirmer() {
@@ -59,21 +60,25 @@ void Confirmer::converse(std::size_t seat, absl::FunctionRef<void(Ask)> use) try
   const std::stop_callback hangs_up(stop_.get_token(), [&] { channel.shutdown(); });
   peers_.introduce(channel, Purpose::kConfirm, name, epoch_);
   const Member voter = nlohmann::json::parse(channel.receive(after(kSilenceLimit)));
+  Duration last_took{};
   use([&](Round round, Line* line) {
+    const Deadline asked = Clock::now();
     channel.send({}, after(kSilenceLimit));
+    const bool polls = line != nullptr && last_took < 2 * kPollingTime;
+    if (polls) {
+      runtime::stay_awake(kPollingTime / 2);
+    }
     if (line != nullptr) {
-      static const Duration spin = knob("X_SPIN_P") * 1us;
-      runtime::stay_awake(spin);
       line->set_late(!channel.await_message(after(2 * round_trips_[seat].load() + kLineSlack)));
     }
     channel.receive(after(kSilenceLimit));
+    last_took = Clock::now() - asked;
     if (voter_in_(seat) != voter.name || !peers_.holds_name(voter)) {
       return false;
     }
     lease_.confirm(round);
-    if (line != nullptr) {
-      static const Duration spin = knob("X_SPIN_C") * 1us;
-      runtime::stay_awake(spin);
+    if (polls) {
+      runtime::stay_awake(kPollingTime);
     }
     return !stop_.stop_requested();
   });
@@ -130,18 +135,17 @@ void Confirmer::open_line() try {
   spdlog::debug("a worker has no line to a voter: {}", error.what());
 }
 
-// Workers share out the voters, if both are near.
+// All go to the same voter, which is then seldom asleep.
 void Confirmer::run_line() {
   runtime::begin_short_work();
-  std::size_t seat = knob("X_TWO") == 0 ? 0 : runtime::worker_number() % kSeats;
-  seat = is_near(seat) ? seat : kSeats - 1 - seat;
+  const std::size_t seat = is_near(0) ? 0 : 1;
   if (!is_near(seat)) {
     return;
   }
   converse(seat, [&](Ask ask) {
     Line line(lease_.lines());
     const std::stop_callback ends_wait(stop_.get_token(), [&line] { line.close(); });
-    runtime::note_holding_locks(knob("X_PLAIN") == 0);  // Those who wait for it do.
+    runtime::note_holding_locks(true);  // Those who wait for it do.
     while (is_near(seat)) {
       line.set_late(false);
       const std::optional<Round> round = lease_.begin_round(line, after(kLineIdleLimit));
@@ -155,6 +159,7 @@ void Confirmer::run_line() {
 
 void confirm_primary(replication::Channel& channel, const Peers& peers,
                      const std::function<bool()>& in_epoch) {
+  runtime::describe_thread("peers", runtime::Priority::kCommits);  // Reports must not delay it.
   channel.send(to_text(peers.enrolled_self()), after(kSilenceLimit));
   while (true) {
     channel.receive(after(replication::kPatience));
@@ -162,11 +167,10 @@ void confirm_primary(replication::Channel& channel, const Peers& peers,
       return;
     }
     channel.send({}, after(kSilenceLimit));
-    static const Duration spin = knob("X_SPIN_V") * 1us;
     thread_local Deadline last_answer;
     const Deadline now = Clock::now();
-    if (now - std::exchange(last_answer, now) < spin) {
-      runtime::stay_awake(spin);
+    if (now - std::exchange(last_answer, now) < kPollingTime) {
+      runtime::stay_awake(kPollingTime);
     }
   }
 }

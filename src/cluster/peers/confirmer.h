@@ -2,7 +2,8 @@
 // ReadLease. Neither end touches a disk.
 //
 // Each voter has a thread and a connection, so a slow one delays nobody. A busy worker also has a
-// line of its own (txn/worker_lines.h), to one near voter, and turns to the threads if that is late.
+// line of its own (txn/worker_lines.h), to one near voter, and turns to the threads if that is
+// late.
 //
 //   voter: who it is    then, for as long as the epoch is its own:   primary: empty    voter: empty
 #pragma once
@@ -21,7 +22,8 @@ namespace baton::cluster {
 
 class Confirmer {
  public:
-  // Gives the voter in that seat whose word counts at that moment, or an empty name. Fibers call it.
+  // Gives the voter in that seat whose word counts at that moment, or an empty name. Fibers call
+  // it.
   using VoterIn = std::function<std::string(std::size_t seat)>;
   Confirmer(txn::ReadLease& lease, Peers& peers, Epoch epoch, VoterIn voter_in);
   // Waits for the threads and the lines to end.

@@ -1,0 +1,64 @@
+# A ledger with random keys, beyond memory
+
+## Problem
+
+The night's payment has integer keys and one index. `bench/run_ledger.py` has a `uuid`, a random idempotency key, eight index entries and six foreign keys.
+At forty times the memory it read more pages than PostgreSQL, where by arithmetic a payment needs about one.
+
+The figures here are counts, from single runs of 24,000 to 50,000 payments on a busy machine: 5 million payments of history, 100 MB, 32 clients, one node
+and no cgroup. The history grew by some percent with each, and other changes to the pool came in between, so only neighbours can be compared.
+
+## Reads
+
+| Page reads for a payment | Pipelined | Interactive |
+|---|---:|---:|
+| Before | 9.1 | 6.6 |
+| `ON CONFLICT` leaves the leaves of non-unique indexes unread, as a plain insert did | 7.3 | 6.5 |
+| A later build, after a shorter warm-up, in which an insert fetches its leaves together | 8.2 | 6.7 |
+| And a new page stays until 256 others have come | 7.9 | 6.8 |
+| Or 600 | 7.5 | 6.8 |
+
+An eighth of that pool, which was kept, lies between the last two. Interactive payments gain nothing from it. Pinning a transaction's leaves would
+do the same exactly, but an idle client could then hold the pool.
+
+Fetching an insert's leaves together saves no read. It overlaps them where keys are computed or a statement has several rows, which
+`tests/e2e/test_foresight.py` shows by counting. It was not timed, and the rise in the third row was not told apart from the shorter warm-up, after which fewer leaves' free space is known.
+
+Of the 6.7, about three are the table's leaf, the idempotency key's and the payer's account, and about three are merging's. The target of 4 needs one of those halves gone.
+
+## Writes
+
+| kB written for a payment | |
+|---|---:|
+| Pages, 3 of them, for 0.6 kB of queued changes | 17.5 |
+| The log, of which 1.3 are records. Two or three commits share a write of whole blocks | 5 |
+| The rest, by its size mostly the log's mirror | 5 |
+
+So at this rate a standalone node spends the target of 10 kB on its log alone.
+
+A page is merged for about 200 bytes, since that is twice its share of the queues' memory. A new row of the table is more than that, so each rewrites its leaf at once.
+
+| Option | Pages written | Reads | |
+|---|---:|---:|---|
+| Queues take half of the pool | 3.2 | 7.3 to 8.5 | Kept |
+| Three quarters | 2.7 | 11.8 | Worse. The cache loses more than merging gains |
+| Stored queues: a full queue goes to a sector of its own, and a leaf is merged at 2 kB | 0.3 | About 6 | **Not built**, so these are arithmetic |
+
+Stored queues would write 0.3 pages of 6 kB and three sectors, or 3.3 kB for 17.5. Merging's reads would fall from three to 0.3 and those of its sectors, but each
+other miss would need a second read, for a queue that is spread over several sectors unless it is rewritten whole. So they cut writes and leave reads about where they are, until a filter spares
+the two unique keys their reads. A queue would also stop being something that can be copied without I/O, which loans, backups, folder copies and compaction all assume.
+A table in order of insertion removes the largest of the three pages without any of that, and should come first.
+
+## Deleting a month
+
+A large `DELETE` held its index entries until memory was short, and then erased them in key order. With random keys each such lot visited every leaf.
+They now go through one sort, on disk if need be. For 170,000 of 2 million entries with 160 MB, reads fell from 99,900 to 48,400, and the time on a busy machine from 4.9 s to 3.2.
+Such a delete can now fail for want of temporary space, of which it needs about the size of its index entries.
+
+PostgreSQL took 0.5 s, since it leaves its indexes to a later vacuum. Matching that means queueing tombstones unread, which was not tried.
+
+## Reports
+
+Twelve reports in shapes that had been slow ran on a million cached payments, beside PostgreSQL 18. Optional filters, pages cut after a window function and functions that give a
+key or a set were level or quicker, or took a tenth of a millisecond. One was not: a SQL function that hides a range, as in `WHERE in_day(created_at, $1)`, scans the table, **900 times** slower.
+SQL functions are not inlined.
