@@ -35,7 +35,7 @@ def test_the_data_is_as_large_as_is_said_and_the_audit_notices_damage(standalone
 def test_the_ledger_runs_and_its_books_balance(build):
     subprocess.run([ROOT / "bench" / "run_ledger.py", f"--build={build}", "--engine=baton",
                     "--no-limit", "--payments=10000", "--ratio=0.125", "--seconds=1",
-                    "--clients=4"], check=True, timeout=900)
+                    "--clients=4", "--part=payments", "--part=upkeep"], check=True, timeout=900)
 
 
 def test_the_ledgers_check_notices_damage(standalone):
