@@ -10,6 +10,9 @@ namespace {
 // With this much for each page, one is written for about every fifteenth change. More would gain
 // little, and leave less to cache.
 constexpr std::uint64_t kWantedBytesForAPage = 256;
+// They may have up to a quarter of the pool in any case, if the pages would fit the rest.
+constexpr std::size_t kPackedPagesInBlock = 4;
+constexpr std::size_t kSlabsOfSmallPool = 256;
 // As many as a ChunkId can name: 512 GiB.
 constexpr std::size_t kMostSlabs = UINT32_MAX / (kPageBytes / sizeof(Chunk));
 
@@ -24,8 +27,10 @@ ChunkPool::ChunkPool(Frames* frames)
 
 void ChunkPool::fit_to(std::uint64_t stored_pages) {
   const std::size_t most = std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2);
+  const std::size_t unwanted = 2 * most - std::min(2 * most, stored_pages / kPackedPagesInBlock);
+  const std::size_t least = std::min(most / 2, std::max({unwanted, most / 8, kSlabsOfSmallPool}));
   allowed_slabs_ =
-      std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes, most / 2, most);
+      std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes, least, most);
   bytes_for_a_page_ = stored_pages == 0 ? 0 : allowed_slabs_ * kPageBytes / stored_pages;
 }
 

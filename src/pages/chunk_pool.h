@@ -43,8 +43,8 @@ class ChunkPool {
   // Frees so many, from `newest` on.
   void free(ChunkId& newest, std::size_t count);
 
-  // Sets the limit, between a quarter and a half of the pool. The more pages share the queues, the
-  // more often each is written, and the less the cache is worth.
+  // Sets the limit, between a sixteenth and a half of the pool. The more pages share the queues,
+  // the more often each is written, and the less the cache is worth.
   void fit_to(std::uint64_t stored_pages);
   // Each page's share of that limit, or zero if there were none.
   std::size_t bytes_for_a_page() const { return bytes_for_a_page_.load(std::memory_order_relaxed); }

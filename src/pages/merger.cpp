@@ -121,6 +121,7 @@ void Merger::run(std::size_t rank) {
     call_helpers();
     if (pages.empty()) {
       chunks_.shrink();
+      follow_growth();
       chunks_.doorbell.wait_until(chunks_.used_bytes() == 0 ? kNever : after(kQuietTime / 4));
     } else if (is_quiet() && !is_due(0)) {
       // Pages that cannot be read keep their queues, and are tried again only now and then.
@@ -248,6 +249,18 @@ std::size_t Merger::sample_long_queue() {
   const auto chosen = lengths.end() - lengths.size() / kMergedShareDivisor;
   std::ranges::nth_element(lengths, chosen);
   return *chosen;
+}
+
+// The queues' limit falls as the data outgrows the pool, and must have by the time they reach it.
+void Merger::follow_growth() {
+  if (Clock::now() >= next_measuring_) {
+    next_measuring_ = after(kQuietTime / 4);
+    const std::scoped_lock lock(hand_mutex_);
+    const bool is_at_end = slice_ == slices_.size();
+    slices_ = local_.tree_slices();
+    slice_ = is_at_end ? slices_.size() : slice_;
+    measure();
+  }
 }
 
 Slice::Queued Merger::measure() {

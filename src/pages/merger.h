@@ -37,6 +37,7 @@ class Merger {
   void run(std::size_t rank);
   void call_helpers();
   bool is_due(std::size_t rank) const;
+  void follow_growth();
   Slice::Queued measure() REQUIRES_LOCK(hand_mutex_);
   std::size_t sample_long_queue() REQUIRES_LOCK(hand_mutex_);
   bool is_quiet();
@@ -76,6 +77,7 @@ class Merger {
   std::uint64_t queued_before_ = 0;
   Deadline period_end_;
   Deadline next_survey_;
+  Deadline next_measuring_;
   bool is_quiet_ = false;
 
   std::atomic<bool> stopping_ = false;
