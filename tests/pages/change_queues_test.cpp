@@ -49,5 +49,19 @@ TEST(ChangeQueues, KeepEachListAndWhatWasStoredOfItWhenGroupsAreSharedOutAgain) 
   EXPECT_EQ(chunks.used_bytes(), 0U);
 }
 
+TEST(ChunkPool, TakesLeastOfAPoolThatTheDataHasJustOutgrown) {
+  constexpr std::size_t kBlocks = 1 << 15;
+  Frames frames(kBlocks);
+  ChunkPool chunks(&frames);
+  const auto share_with = [&](std::size_t pages_for_a_block) {
+    chunks.fit_to(pages_for_a_block * kBlocks);
+    return static_cast<double>(chunks.bytes_for_a_page() * pages_for_a_block) / kPageBytes;
+  };
+  EXPECT_EQ(share_with(1), 1.0 / 4);
+  EXPECT_EQ(share_with(4), 1.0 / 16);
+  EXPECT_EQ(share_with(16), 1.0 / 4);
+  EXPECT_EQ(share_with(64), 1.0 / 2);
+}
+
 }  // namespace
 }  // namespace baton::pages
