@@ -107,6 +107,11 @@ Counts for each second, each change by itself.
 | A scan borrows to the end of a run | 5,300 to 5,700 reads | 2,400 to 3,000 | The runs at `10gb` above, where nearly all reads are the dump's. Short of room to read ahead, it had asked for four leaves at a time |
 | Each run has a usual copy | 4,423 and 5,024 pages read | 2,660 and 2,602 | 5 million accounts at the rates of `5gb-on-disk` with no dump, on two servers of 220 MB that each hold every page, in turn. By runs, since by shards eight servers would get 8 ± 2 each |
 
+### Less CPU for a cached row
+
+A lender now fetches the memory of 16 questions side by side before it answers any. With uniform writes on 8 million accounts, all cached, its threads spent 4.0, 5.4 and 5.3 µs outside
+the kernel on each loan without that, and 3.2, 4.0 and 4.9 with it, in turn on a busy machine. Each connection also got its own `LogPoints`, whose lock all had shared. That was not measured.
+
 ## Not built
 
 | Idea | Why not |
@@ -115,4 +120,4 @@ Counts for each second, each change by itself.
 | Skip replay for pages that a node lacks | Replay must still decode each record, to forget cached rows and dead ranges. It was 4% of a replica's CPU at a twentieth of the rates, and was not profiled at the full ones |
 | Cache lent rows on page servers | With the side tree, lookups read 700 times a second at a twentieth, where they had read 3,200. That is 0.1 of the disk at full size, and writers need a part, which a row cache cannot give |
 | Scans bypass the pool too | They fill it with whole runs. Single leaves leave holes that the next scan reads across all the same |
-| Fewer wake-ups | At `10gb` two servers took 4.2 cores: 2.8 in the connections' own threads, which answer from memory, 0.6 in scans from disk, 0.3 in sending those, and 0.3 in replay. In a smaller run, a third of the first's time outside the kernel went to trimming text from a summary's leaves, and a seventh to copying. That is where to look next |
+| Fewer wake-ups | At `10gb` two servers took 4.2 cores: 2.8 in the connections' own threads, which answer from memory, 0.6 in scans from disk, 0.3 in sending those, and 0.3 in replay. In a smaller run, a third of the first's time outside the kernel went to trimming text from a summary's leaves, and a seventh to copying. That was before short codes were stored first, and columns lent straight from the pool |

@@ -61,6 +61,21 @@ io::Reads Answerer::start_passing() {
       });
 }
 
+// A lookup's time goes to a chain of misses: the pool's table, the frame, and the page's header.
+void Answerer::prefetch(std::span<const Job> jobs) {
+  pages::BufferPool& pool = store_.storage().pool();
+  for (const Job& job : jobs) {
+    if (const char* page = pool.guess_address(job.question.page)) {
+      prefetch_bytes(page, 2 * kCacheLineBytes);
+    }
+  }
+  for (const Job& job : jobs) {
+    if (const auto guard = pool.read_if_cached(job.question.page, pages::Form::kAny)) {
+      tree::prefetch_packed(*guard);
+    }
+  }
+}
+
 bool Answerer::try_answer(const Job& job, std::string& answers) {
   const std::optional<Answer> answer = make_answer(job);
   if (answer) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ class Answerer {
   // Reads the turn's pages side by side, so that its answers will seldom wait for the disk. A
   // dump's leaves stay out of a full pool. The turn must outlive its answers.
   void fetch(const Turn& turn);
+  // Starts their cached pages on the way to the CPU's cache, side by side. Never waits.
+  void prefetch(std::span<const Job> jobs);
   // Appends the answer. From memory alone it never waits, and may return false instead.
   bool try_answer(const Job& job, std::string& answers);
 

@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 using replication::Channel;
 
+constexpr std::size_t kPagesInGroup = 16;  // Whose memory is fetched together.
 constexpr std::size_t kMostDeferredAtOnce = 32;
 constexpr Duration kPatience = 30s;
 constexpr Duration kWaitStep = 2ms;
@@ -120,22 +121,30 @@ void Lender::serve(Channel& channel) {
 void Lender::read_questions(Channel& channel, Sender& sender,
                             const std::shared_ptr<Outbox>& outbox) {
   std::string answers;
+  std::vector<Job> group;
   std::vector<Job> later;
+  pages::LogPoints points(store_.log());  // Its own, or all connections would share one lock.
   Urgency urgency("page lender");
   while (outbox->await_room_for_questions()) {
     ByteReader in(channel.receive(after(kPatience)));
     if (in.done()) {
       sender.send({});
     }
-    Answerer answerer(store_, points_, Answerer::Source::kMemory);
-    for (const Deadline now = Clock::now(); !in.done();) {
-      Job job{outbox, Question::read(in), now};
-      urgency.set(job.question.is_from_primary);
-      if (store_.published() < position_for(job.question) || !answerer.try_answer(job, answers)) {
-        later.push_back(std::move(job));
+    Answerer answerer(store_, points, Answerer::Source::kMemory);
+    for (const Deadline now = Clock::now(); !in.done(); group.clear()) {
+      for (std::size_t pages = 0; !in.done() && pages < kPagesInGroup;) {
+        pages += group.emplace_back(Job{outbox, Question::read(in), now}).question.count_pages();
+      }
+      urgency.set(group.front().question.is_from_primary);
+      answerer.prefetch(group);
+      const Lsn reached = store_.published();
+      for (Job& job : group) {
+        if (reached < position_for(job.question) || !answerer.try_answer(job, answers)) {
+          later.push_back(std::move(job));
+        }
       }
       const bool sends = answers.size() >= kMessageBytes || (in.done() && !answers.empty());
-      if (!later.empty() && (sends || in.done() || later.size() == kMostDeferredAtOnce)) {
+      if (!later.empty() && (sends || in.done() || later.size() >= kMostDeferredAtOnce)) {
         outbox->expect(owed_for(later));
         defer(later);
       }
