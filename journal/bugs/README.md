@@ -43,6 +43,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A %ROWTYPE variable shifted after a migration](rowtype-variable-shifts-after-a-migration.md)
 - [A `CREATE SUBSCRIPTION` that failed left its slot](failed-subscription-leaves-its-slot.md)
 - [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
+- [A background move filled the disk while an old snapshot lasted](move-fills-the-disk-under-a-snapshot.md)
 - [A backup ended just before its new archive began](backup-came-before-its-new-archive.md)
 - [A backup from a deposed primary lacked commits](backup-from-a-deposed-primary.md)
 - [A backup of release 0.3.0 could not be restored for page servers](old-backup-not-restored-for-page-servers.md)
@@ -250,6 +251,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A new archive began under an empty mount point](first-archive-went-under-an-empty-mount-point.md)
 - [A new archive did not join a backup that was being finished](backup-cut-off-from-a-new-archive.md)
 - [A new cluster's replica opened before there was a catalog](replica-opened-before-the-catalog.md)
+- [A new column differed on a subscriber that said `following`](new-column-differs-under-a-baton-publisher.md)
 - [A new column stopped a subscription that went by a partitioned root](new-column-under-a-root-stopped-it.md)
 - [A new column with `DEFAULT 'now'` differed on a subscriber](literal-now-differs-on-a-subscriber.md)
 - [A new column's values differed on a subscriber](new-columns-values-differ-on-a-subscriber.md)
@@ -610,6 +612,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An unreadable head stopped archiving and every restore](unreadable-head-stops-the-archive.md)
 - [An update and then a delete of a new parent left orphans](update-hides-key-share-locks.md)
 - [An update of a key from 2.5 to 2.50 came without the old key](equal-key-streams-no-old-key.md)
+- [An update that did not fail told of an unsaved commit](counts-told-of-unsaved-commits.md)
 - [An upgrade stranded an unfinished restore](upgrade-strands-an-unfinished-restore.md)
 - [An upgrade that ran out of room kept every login out](upgrade-without-room-locked-everyone-out.md)
 - [An upsert beside a data-changing WITH corrupted its row](upsert-beside-with.md)

@@ -187,7 +187,7 @@ void Node::refence(const Fences& fences) {
   rebuilt.header().run_length = header().run_length;
   rebuilt.raise_settled(settled_below());
   // Pages are compressed on disk, so stale bytes in the middle would take space.
-  std::fill(copy_bytes(rebuilt.front(), bytes_ + kTreeOffset), bytes_ + kPageBytes, 0);
+  std::fill(copy_bytes(rebuilt.front(), bytes_ + kTreeOffset), bytes_ + kPageBytes, '\0');
   copy_bytes(rebuilt.back(), bytes_ + kPageBytes - rebuilt.back().size());
 }
 

@@ -239,7 +239,7 @@ void PageChange::apply_in_place(char* page, Edit kind, std::string_view argument
       return;
     }
     case Edit::kClear:
-      std::fill(page + pages::kPageHeaderBytes, page + kPageBytes, 0);
+      std::fill(page + pages::kPageHeaderBytes, page + kPageBytes, '\0');
       return;
   }
   FATAL("unknown page edit {}", raw(kind));

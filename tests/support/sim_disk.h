@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <memory>
@@ -179,7 +180,7 @@ class SimDisk final : public io::Disk {
     void read(std::uint64_t offset, std::span<char> blocks) override {
       check_aligned(offset, blocks);
       const std::scoped_lock lock(disk_.mutex_);
-      std::ranges::fill(blocks, 0);
+      std::memset(blocks.data(), 0, blocks.size());
       if (std::exchange(next_read_fails, false)) {
         throw SqlError(sqlstate::kIoError, "simulated read failure");
       }
@@ -207,7 +208,7 @@ class SimDisk final : public io::Disk {
       }
       const std::scoped_lock lock(disk_.mutex_);
       inode_->bytes.resize(std::max(inode_->bytes.size(), offset + blocks.size()));
-      std::ranges::copy(blocks, inode_->bytes.data() + offset);
+      std::memcpy(inode_->bytes.data() + offset, blocks.data(), blocks.size());
       for (std::size_t done = 0; done < blocks.size(); done += kSectorBytes) {
         inode_->unsynced_sectors.insert(offset + done);
       }
@@ -294,7 +295,8 @@ class SimDisk final : public io::Disk {
           inode->persist(sector, kSectorBytes, bytes);
         }
       }
-      copy->names_[path] = std::make_shared<Inode>(Inode{.bytes = bytes, .synced = bytes});
+      copy->names_[path] =
+          std::make_shared<Inode>(Inode{.bytes = bytes, .synced = std::move(bytes)});
     }
     copy->synced_names_ = copy->names_;
     return copy;
