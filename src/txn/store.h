@@ -16,6 +16,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "pages/storage.h"
+#include "txn/fresh_reads.h"
 #include "runtime/sync.h"
 #include "txn/pins.h"
 
@@ -159,6 +160,7 @@ class Store {
   // The snapshots, and the IDs that have been given or skipped.
   CommitOrder& order();
   ReadLease& read_lease();
+  FreshReads& fresh_reads() { return fresh_reads_; }
   // The sessions that hold a snapshot, with its xmin.
   std::vector<PinRegistry::Holder> snapshot_holders();
   // The sessions that have written, each with its ID as the xmin.
@@ -181,6 +183,7 @@ class Store {
   const Lsn recovered_at_ = storage_.log().saved();
   std::unique_ptr<Core> core_;
   runtime::Mutex role_mutex_;  // Keeps a checkpoint from being captured in mid-promotion.
+  FreshReads fresh_reads_{*this};
   std::unique_ptr<Replay> replay_;
   std::unique_ptr<Orphans> orphans_;
   runtime::Mutex cleanup_mutex_;

@@ -219,6 +219,13 @@ def answer_from_a_deposed_primary(story):
     story.add(read([1, 2, 3], 42, node=0))
 
 
+@breaks("fresh_reads_are_never_stale")
+def read_fresh_from_a_replica_that_is_behind(story):
+    stale = read([1, 2, 3], 42, node=7)
+    stale.form = "fresh_glance"
+    story.add(stale)
+
+
 @breaks("the_primary_is_never_stale")
 def trail_a_replica(story):
     story.writes[5].end = 90

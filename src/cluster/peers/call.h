@@ -37,6 +37,7 @@ enum class Purpose : std::uint8_t {
   kSnapshot,   // As kSlot, of txn/kept_snapshots.h. It is no operator's, but came later.
   kHotPages,   // Of roles/understudy.h. The same.
   kWarmUp,     // Of the same, with many answers.
+  kFreshReads,  // The conversation of fresh_asker.h. Only nodes ask this.
 };
 
 struct Call {

@@ -63,6 +63,7 @@ class RoleRunner {
   void answer_about_snapshot(replication::Channel& channel) {
     keeper_.answer_about_snapshot(channel);
   }
+  void answer_fresh_reads(replication::Channel& channel) { keeper_.answer_fresh_reads(channel); }
   void answer_about_log(replication::Channel& channel) { keeper_.answer_about_log(channel); }
 
  private:

@@ -86,6 +86,9 @@ void StoreKeeper::open() {
     note_damage();
   }
   kept_pages_ = {};  // A folder that has not opened may be replaced.
+  if (store) {
+    fresh_asker_.emplace(store->fresh_reads(), peers_, [this] { return followed_primary(); });
+  }
   const ShutFolder shut = failure.empty() ? ShutFolder{} : ShutFolder::survey(options_.storage.dir);
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     open_failure_ = failure;
@@ -101,6 +104,7 @@ void StoreKeeper::open() {
 }
 
 void StoreKeeper::close() {
+  fresh_asker_.reset();
   stop_relaying();
   std::unique_ptr<txn::Store> store;
   std::shared_ptr<replication::Feed> feed;
@@ -374,6 +378,16 @@ void StoreKeeper::answer_about_snapshot(replication::Channel& channel) {
                after(replication::kPatience));
 }
 
+void StoreKeeper::answer_fresh_reads(replication::Channel& channel) {
+  cluster::answer_fresh_reads(channel, [this](Deadline deadline) {
+    const std::shared_lock keeps_store(lending_);
+    RoleLock lock(role_state_);
+    txn::Store* store = writable_ ? store_.get() : nullptr;
+    lock.unlock();
+    return store != nullptr ? store->fresh_reads().tell(deadline) : std::nullopt;
+  });
+}
+
 void StoreKeeper::answer_about_log(replication::Channel& channel) {
   const std::string request(channel.receive(after(replication::kPatience)));
   const std::scoped_lock keeps_store(describing_);
@@ -397,11 +411,13 @@ void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
   }
 }
 
+std::string StoreKeeper::followed_primary() {
+  const RoleLock lock(role_state_);
+  return role_state_.duty.follow;
+}
+
 std::string StoreKeeper::forward(Purpose purpose, const std::string& request) {
-  RoleLock lock(role_state_);
-  const std::string primary = role_state_.duty.follow;
-  lock.unlock();
-  return ask_primary(peers_, primary, purpose, request);
+  return ask_primary(peers_, followed_primary(), purpose, request);
 }
 
 // A restart ends its sessions, loans and votes in one step. It then has a folder that does not

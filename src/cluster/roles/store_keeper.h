@@ -18,6 +18,7 @@
 
 #include "cluster/door.h"
 #include "cluster/folder.h"
+#include "cluster/peers/fresh_asker.h"
 #include "cluster/peers/peers.h"
 #include "cluster/recovery/known_past.h"
 #include "cluster/recovery/probation.h"
@@ -103,6 +104,7 @@ class StoreKeeper {
   void send_backup(replication::Channel& channel);
   void answer_about_slot(replication::Channel& channel);
   void answer_about_snapshot(replication::Channel& channel);
+  void answer_fresh_reads(replication::Channel& channel);
   void answer_about_log(replication::Channel& channel);
   // Runs `work` if the store is open, and keeps it so meanwhile.
   void with_store(const std::function<void(txn::Store&)>& work);
@@ -114,6 +116,7 @@ class StoreKeeper {
   void note_damage();
   bool checkpoint_past_damage() REQUIRES_ROLE_LOCK;
   std::string mend_log(Lsn from, const log::History& history);
+  std::string followed_primary();
   std::string forward(Purpose purpose, const std::string& request);
 
   pages::KeptPages kept_pages_;
@@ -140,6 +143,7 @@ class StoreKeeper {
   // The role runner's thread alone writes these, under the role lock.
   std::unique_ptr<txn::Store> store_;
   std::unique_ptr<replication::Follower> follower_;
+  std::optional<FreshAsker> fresh_asker_;  // While the store is open.
   std::shared_ptr<replication::Feed> feed_;
   std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
   std::string open_failure_;

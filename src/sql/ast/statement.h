@@ -156,7 +156,7 @@ struct Unlisten {
 };
 
 struct WaitForLsn {
-  std::string position;
+  std::optional<std::string> position;  // None for $1.
   Options options;
 };
 

@@ -1,5 +1,7 @@
 #include "sql/parse/wait_for.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <span>
 #include <utility>
@@ -13,13 +15,16 @@ namespace {
 // Reads one statement's tokens, after WAIT FOR.
 class WaitParser {
  public:
-  WaitParser(std::span<const Token> tokens, int end_offset)
-      : tokens_(tokens), end_offset_(end_offset) {}
+  WaitParser(std::string_view text, std::span<const Token> tokens, int end_offset)
+      : text_(text), tokens_(tokens), end_offset_(end_offset) {}
 
   ast::WaitForLsn parse() {
     expect(accept_word("lsn"));
-    expect(next_is(Token::Kind::kString));
-    ast::WaitForLsn wait{.position = take_value()};
+    ast::WaitForLsn wait;
+    if (!accept_first_parameter()) {
+      expect(next_is(Token::Kind::kString));
+      wait.position = take_value();
+    }
     if (accept_word("with")) {
       expect(accept_symbol('('));
       do {
@@ -54,6 +59,11 @@ class WaitParser {
   bool accept_symbol(char symbol) {
     return skip_if(!tokens_.empty() && tokens_.front().is_symbol(symbol));
   }
+  bool accept_first_parameter() {
+    const std::string_view rest = tokens_.empty() ? "" : text_.substr(tokens_.front().offset);
+    return rest.starts_with("$1") && (rest.size() == 2 || !absl::ascii_isdigit(rest[2])) &&
+           accept_symbol('$');
+  }
   bool skip_if(bool matches) {
     tokens_ = tokens_.subspan(matches ? 1 : 0);
     return matches;
@@ -70,6 +80,7 @@ class WaitParser {
         .at(tokens_.front().offset);
   }
 
+  std::string_view text_;
   std::span<const Token> tokens_;
   int end_offset_;
 };
@@ -85,7 +96,7 @@ std::vector<ast::Statement> take_wait_statements(std::string& text) {
     if (last - first >= 2 && first[0].is_word("wait") && first[1].is_word("for")) {
       const std::size_t start = first->offset;
       const std::size_t end = last == tokens.end() ? text.size() : last->offset;
-      waits.push_back({WaitParser({first + 2, last}, end).parse(), start, end - start});
+      waits.push_back({WaitParser(text, {first + 2, last}, end).parse(), start, end - start});
       std::fill(text.begin() + start, text.begin() + end, ' ');
     }
     first = last == tokens.end() ? last : last + 1;

@@ -53,6 +53,19 @@ bool only_steers(const ast::Statement* statement, const txn::Transaction& transa
          (control->kind != ast::Transaction::Kind::kCommit || transaction.id() == TxnId{});
 }
 
+bool takes_no_snapshot(const ast::Statement& statement) {
+  return std::visit(
+      []<typename Node>(const Node& /*node*/) {
+        return std::disjunction_v<
+            std::is_same<Node, ast::Set>, std::is_same<Node, ast::Reset>,
+            std::is_same<Node, ast::Show>, std::is_same<Node, ast::SetTransaction>,
+            std::is_same<Node, ast::SetSnapshot>, std::is_same<Node, ast::WaitForLsn>,
+            std::is_same<Node, ast::Deallocate>, std::is_same<Node, ast::CloseCursor>,
+            std::is_same<Node, ast::Discard>>;
+      },
+      statement.node);
+}
+
 bool outlasts_failure(const ast::Statement& statement) {
   const auto* change = statement.as<ast::Ddl>();
   return statement.as<ast::Transaction>() != nullptr || statement.as<ast::Prepare>() != nullptr ||
@@ -123,10 +136,12 @@ void Session::begin_step(const SqlText& text, Step step) {
     env_.functions.statement_start = types::current_timestamp();
     text_ = text;
     idle_ = {};
+    is_fresh_ = false;
     timer_.mark(env_.functions.statement_start);
   } else if (timer_.is_pending()) {
     timer_.mark(types::current_timestamp());
   }
+  was_just_parsed_ = false;
   env_.replies.begin_step();
   env_.use_newest_catalog();
   env_.block.ensure_started();
@@ -148,10 +163,26 @@ void Session::prepare_to_use_data() {
   env_.refresh_identity();
 }
 
+// A session can always change its settings, and choose a snapshot or a position of its own.
+void Session::await_fresh_start(const ast::Statement* statement) {
+  const bool has_its_snapshot = env_.transaction.isolation() == txn::Isolation::kRepeatableRead &&
+                                env_.transaction.has_snapshot();
+  if (is_fresh_ || has_its_snapshot || statement == nullptr || takes_no_snapshot(*statement) ||
+      status() == TransactionStatus::kFailed) {
+    return;
+  }
+  const std::optional<Duration> timeout = env_.settings.values().fresh_read_timeout;
+  env_.engine.store.fresh_reads().await(timeout ? after(*timeout) : kNever);
+  is_fresh_ = true;
+}
+
 // Drivers send what follows BEGIN or SAVEPOINT without waiting for the answer, and take any error
 // for that of what follows. So these wait for nothing of their own, and look for no cancel.
 void Session::admit(const Prepared& statement) {
   if (!only_steers(statement.statement(), env_.transaction)) {
+    if (env_.settings.values().reads_fresh) [[unlikely]] {
+      await_fresh_start(statement.statement());
+    }
     prepare_to_use_data();
   }
   if (status() == TransactionStatus::kFailed && !is_allowed_after_failure(statement.statement())) {
@@ -360,12 +391,15 @@ void Session::prepare(std::string_view name, std::string_view text,
     env_.replies.finalize();
   }
   env_.statements.add(name, std::move(prepared));
+  was_just_parsed_ = name.empty();
 }
 
 void Session::bind(std::string_view portal_name, std::string_view statement_name,
                    std::span<const Parameter> parameters, std::span<const Format> result_formats) {
   const PreparedPtr statement = env_.statements.use(env_, statement_name);
+  const bool is_fresh = is_fresh_ && was_just_parsed_ && statement_name.empty();
   begin_step(statement->text());
+  is_fresh_ = is_fresh;
   const std::span<const types::Type> types = statement->parameter_types();
   if (parameters.size() != types.size()) {
     throw SqlError(sqlstate::kProtocolViolation,
@@ -632,6 +666,7 @@ void Session::end_idle() {
   recent_.prefetch_and_forget();
   env_.portals.prefetch();
   stop_idle_timeout();
+  is_fresh_ = false;
   env_.replies.begin_exchange();
   env_.replies.set_time_limit(env_.settings.values().statement_timeout);
   runtime::Task::current().discard_interrupt();

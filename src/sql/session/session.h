@@ -122,6 +122,8 @@ class Session {
   void start_idle_timeout();
   // A following step shares its start time with the one before, if their text is the same.
   enum class Step : bool { kNew, kFollowing };
+  // For baton.fresh_reads: waits, once for each statement, before it can take a snapshot.
+  void await_fresh_start(const ast::Statement* statement);
 
   void begin_step(const SqlText& text, Step step = Step::kNew);
   PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
@@ -138,6 +140,8 @@ class Session {
 
   Environment env_;
   SqlText text_;
+  bool is_fresh_ = false;  // That wait has ended since the statement began.
+  bool was_just_parsed_ = false;  // In this exchange, so its Bind is of the same statement.
   Foresight foresight_;
   RecentMemory recent_;
   StatementTimer timer_{env_.engine.statement_log};

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, pairwise
 from operator import le
 
-from . import model, names, past, stream_checks
+from . import fresh, model, names, past, stream_checks
 from .evidence import Evidence, name
 from .records import History, Operation, View
 
@@ -32,7 +32,7 @@ ALLOWED_ERRORS = {
 ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"},
                           "drop_slot": {"42704"}, "drop_snapshot": {"42704"},
                           "import_by_name": {"08006", "22023"}, "rewind": {"08006"},
-                          "peek": {"42501"},
+                          "peek": {"42501"}, **dict.fromkeys(fresh.FORMS, {"55000"}),
                           "against_a_deferred_key": {"23503"}, "post_a_lone_leg": {"P0004"},
                           "pay_step_by_step": {"23505"}, "rest_on_a_payment": {"23503", "23514"}}
 
@@ -370,7 +370,8 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     snapshots_see_their_own_shape, whole_tables_add_up, constraints_hold, grants_bind_open_sessions,
     a_lock_shows_its_last_holders_commit, outcomes_are_told_truly, transaction_ids_never_repeat,
     finished_copies_can_be_restored, postings_add_up, notifications_follow_commits,
-    each_key_is_paid_once, nodes_end_equal, *names.CHECKS, *past.CHECKS, *stream_checks.CHECKS]
+    each_key_is_paid_once, nodes_end_equal, fresh.fresh_reads_are_never_stale,
+    *names.CHECKS, *past.CHECKS, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -393,6 +394,7 @@ def tally(history: History) -> Counter[str]:
         counts[f"{op.kind} {op.outcome} {op.sqlstate}".strip()] += 1
         counts["views"] += len(op.views)
         counts["views on a primary"] += len(op.views) * op.on_primary
+        counts["fresh views"] += len(op.views) * (op.form in fresh.FORMS and not op.on_primary)
         counts["views after a wait"] += len(op.views) * bool(op.waited_for)
         counts["scans"] += sum(len(view.scans) for view in op.views)
         counts["sequence values"] += len(op.serials)

@@ -30,7 +30,7 @@ class Evidence:
         self.sightings = [(op, view) for op, view in self.all_sightings
                           if self.ledger.explains(view)]
         self.fresh = [(op, view) for op, view in self.sightings
-                      if op.kind != "import" and op.form != "dump"]
+                      if op.kind != "import" and not op.form.endswith("dump")]
 
     def saw_turn(self, op: Operation, why: Why) -> bool:
         """Whether its node did that in its session's time."""

@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, guards, names, outcomes, past, payments, postings, purses, statements
+from . import clients, fresh, guards, names, outcomes, past, payments, postings, purses, statements
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -142,6 +142,7 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
     if number == load.processes - 1:
         team += [role(shared, next(seeds))
                  for role in (names.Namer, names.NameReader, names.NameReader)]
+    team += [fresh.FreshReader(shared, next(seeds), node) for node in nodes]
     run_team(team, stopping, parent)
 
 

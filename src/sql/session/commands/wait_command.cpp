@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
-#include "runtime/wait_event.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/stored_rows.h"
 
@@ -58,27 +57,25 @@ Deadline read_deadline(const ast::Options& options) {
   return deadline;
 }
 
-// A replica learns of a recovery from its log, so what the number means can change meanwhile.
-bool wait_for_number(txn::Store& store, Lsn number, Deadline deadline) {
-  constexpr Duration kStep = std::chrono::milliseconds(250);
-  const log::Numbering& numbering = store.log().numbering();
-  static constexpr runtime::WaitEvent kWait{"Client", "WaitForWalReplay"};
-  const runtime::Waiting waiting(kWait);
-  do {
-    const Lsn position = numbering.position_of(number);
-    if (store.wait_published(position, std::min(deadline, after(kStep))) &&
-        numbering.position_of(number) == position) {
-      return true;
+Lsn awaited_number(Environment& env, const Portal& portal, const ast::WaitForLsn& wait) {
+  std::string text = wait.position.value_or("");
+  if (!wait.position) {
+    if (portal.parameters.empty()) {
+      throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter $1");
     }
-  } while (Clock::now() < deadline);
-  return false;
+    if (portal.parameters.front().is_null()) {
+      throw SqlError(sqlstate::kNullValueNotAllowed, "WAIT FOR LSN needs a position");
+    }
+    text = types::to_text(portal.parameters.front(),
+                          portal.statement()->parameter_types().front().id, env.functions);
+  }
+  return static_cast<Lsn>(types::from_text(text, types::TypeId::kLsn, env.functions).as_int());
 }
 
 }  // namespace
 
 void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
-  const auto target = static_cast<Lsn>(
-      types::from_text(wait.position, types::TypeId::kLsn, env.functions).as_int());
+  const Lsn target = awaited_number(env, portal, wait);
   const Deadline deadline = read_deadline(wait.options);
   if (env.block.isolation() >= Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -86,7 +83,7 @@ void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
         .with_hint("Wait before the transaction's first query.");
   }
   txn::Store& store = env.engine.store;
-  if (!wait_for_number(store, target, deadline)) {
+  if (!txn::await_numbered(store, target, deadline)) {
     throw SqlError(sqlstate::kQueryCanceled,
                    "timed out while waiting for target LSN {} to be replayed; current "
                    "standby_replay LSN {}",

@@ -132,6 +132,9 @@ void Prepared::analyze(Environment& env) {
     has_fixed_types_ = true;
   } else if (inner_) {
     inner_->analyze(env);
+  } else if (const auto* wait = statement_ ? statement_->as<ast::WaitForLsn>() : nullptr;
+             wait != nullptr && !wait->position && declared_ && declared_->empty()) {
+    unplanned_parameters_ = {types::TypeId::kText};
   } else if (declared_) {
     for (const types::TypeId type : *declared_) {
       unplanned_parameters_.emplace_back(types::find_type(type) != nullptr ? type

@@ -237,6 +237,10 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"application_name", "", application_name, kReported},
     // For dumps and restores, which must move data that this release would not have let in.
     {"baton.as_stored", "off", any_boolean},
+    // Gives a replica's statements every acknowledged commit. It is off because each then waits for
+    // the primary, and fails without one (journal/fresh-reads.md).
+    {"baton.fresh_reads", "off", boolean<&SettingValues::reads_fresh>},
+    {"baton.fresh_reads_timeout", "10s", timeout<&SettingValues::fresh_read_timeout>},
     {"baton.max_replicas_per_query", "8",
      parallel_count<&plan::Parallelism::replicas, plan::Parallelism::kMostReplicas>},
     // Lets a superuser's restore take the definitions past their part of the memory.

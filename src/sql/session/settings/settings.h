@@ -53,6 +53,8 @@ struct SettingValues {
   bool show_notices = true;
   bool show_warnings = true;
   bool report_commit_position = false;
+  bool reads_fresh = false;
+  std::optional<Duration> fresh_read_timeout = std::chrono::seconds(10);
   plan::Parallelism parallelism;
 };
 

@@ -1,0 +1,108 @@
+"""With baton.fresh_reads, a replica's statement has every acknowledged commit, or is refused."""
+
+import contextlib
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from harness import wait_until
+
+FRESH = "SET baton.fresh_reads = on"
+COUNT = "SELECT n FROM t"
+
+
+@pytest.fixture
+def three(start_cluster):
+    cluster = start_cluster()
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n")
+    cluster.wait_for_replicas()
+    return cluster
+
+
+@contextlib.contextmanager
+def paused(cluster, *nodes):
+    pids = [cluster.status()[node]["pid"] for node in nodes]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_each_way_to_read_sees_the_last_commit(three):
+    three.psql("CREATE ROLE app LOGIN SUPERUSER PASSWORD 'secret';"
+               "ALTER ROLE app SET baton.fresh_reads = on")
+    three.wait_for_replicas()
+    with three.connect() as writer, psycopg.connect(
+            host="127.0.0.1", port=three.address(2).port, user="app", password="secret",
+            dbname=three.environment()["PGDATABASE"], autocommit=True) as reader:
+        for n in range(1, 400):
+            writer.execute(f"UPDATE t SET n = {n}" + f"; CREATE VIEW v{n} AS TABLE t" * (n % 9 < 2))
+            start, query, values = [
+                ("", COUNT, None), ("", f"{COUNT} WHERE %s", [True]),
+                ("BEGIN ISOLATION LEVEL REPEATABLE READ", f"{COUNT} WHERE %s", [True]),
+                ("BEGIN", COUNT, None)][n % 4]
+            query = query.replace(" t", f" v{n}") if n % 9 < 2 else query
+            if start:
+                reader.execute(start)
+            assert reader.execute(query, values).fetchall() == [(n,)]
+            if start:
+                writer.execute("UPDATE t SET n = -n")
+                assert reader.execute(COUNT).fetchall() == [(-n if start == "BEGIN" else n,)]
+                reader.execute("COMMIT")
+
+
+def test_it_is_refused_with_no_primary_and_can_be_turned_off(three):
+    with three.connect(2) as reader, three.connect(2) as report:
+        reader.execute(f"{FRESH}; SET baton.fresh_reads_timeout = '200ms'")
+        report.execute(f"{FRESH}; BEGIN ISOLATION LEVEL REPEATABLE READ; {COUNT}")
+        with paused(three, 0, 1):
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="fresh read"):
+                reader.execute(COUNT)
+            reader.execute("SET baton.fresh_reads_timeout = 0; SET statement_timeout = '100ms'")
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                reader.execute(COUNT)
+            reader.execute("SET baton.fresh_reads = off; RESET statement_timeout")
+            assert reader.execute(COUNT).fetchall() == report.execute(COUNT).fetchall() == [(0,)]
+
+
+def test_a_primary_that_no_voter_confirms_gives_no_answer(start_cluster):
+    cluster = start_cluster(replicas=3)
+    cluster.wait_for_replicas()
+    with cluster.connect(3) as reader:
+        reader.execute(f"{FRESH}; SELECT 1; SET baton.fresh_reads_timeout = '300ms'")
+        with paused(cluster, 1, 2), pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState,
+                                                  match="No primary has answered"):
+            reader.execute("SELECT 1")
+
+
+def test_readers_go_on_through_a_failover_also_on_the_new_primary(three):
+    with three.connect(1) as one, three.connect(2) as two, ThreadPoolExecutor() as pool:
+        for reader in one, two:
+            reader.execute(f"{FRESH}; SET baton.fresh_reads_timeout = 0")
+        three.psql("UPDATE t SET n = 1")
+        three.kill(0)
+        assert list(pool.map(lambda each: each.execute(COUNT).fetchone(), (one, two))) == [(1,)] * 2
+        wait_until(lambda: three.primary() != 0, "another leads")
+        three.psql("UPDATE t SET n = 2", node=three.primary())
+        assert [each.execute(COUNT).fetchone() for each in (one, two)] == [(2,)] * 2
+
+
+@pytest.mark.parametrize("node", [0, 2], ids=["primary", "replica"])
+def test_a_position_can_be_a_parameter(three, node):
+    with three.connect() as writer, three.connect(node) as reader:
+        for n, marker in enumerate(["%s", "%t", "%b"], 1):
+            writer.execute(f"UPDATE t SET n = {n}")
+            position, = writer.execute("SHOW baton.commit_lsn").fetchone()
+            waited = reader.execute(f"WAIT FOR LSN {marker} WITH (TIMEOUT '60s')", [position])
+            assert waited.fetchone() == ("success",) and reader.execute(COUNT).fetchone() == (n,)
+        assert reader.pgconn.prepare(b"w", b"WAIT FOR LSN $1").status == 1
+        assert reader.pgconn.exec_prepared(b"w", [position.encode()]).get_value(0, 0) == b"success"
+        for value, code in (None, "22004"), ("soon", "22P02"), ("FF/0", "57014"):
+            with pytest.raises(psycopg.Error) as refusal:
+                reader.execute("WAIT FOR LSN %s WITH (TIMEOUT '10ms')", [value])
+            assert refusal.value.sqlstate == code
