@@ -342,8 +342,9 @@ void Node::answer(replication::Channel& channel) {
     }
     return;
   }
-  const bool from_operator = call.purpose >= Purpose::kStatus && call.purpose != Purpose::kSnapshot &&
- call.purpose != Purpose::kFreshReads;
+  const bool from_operator = call.purpose >= Purpose::kStatus &&
+                             call.purpose != Purpose::kSnapshot &&
+                             call.purpose != Purpose::kFreshReads;
   from_operator ? converse(call, channel)
                 : peers_.admit(call, channel, [&] { converse(call, channel); });
 }
@@ -364,7 +365,8 @@ void Node::converse(const Call& call, replication::Channel& channel) {
       return snapshot_threads_.converse(channel,
                                         [&] { role_runner_.answer_about_snapshot(channel); });
     case Purpose::kFreshReads:
-      return replication::converse_on_thread(channel, [&] { role_runner_.answer_fresh_reads(channel); });
+      return replication::converse_on_thread(channel,
+                                             [&] { role_runner_.answer_fresh_reads(channel); });
     case Purpose::kLog:
       return request_threads_.converse(channel, [&] { role_runner_.answer_about_log(channel); });
     case Purpose::kRescue:

@@ -16,8 +16,8 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "pages/storage.h"
-#include "txn/fresh_reads.h"
 #include "runtime/sync.h"
+#include "txn/fresh_reads.h"
 #include "txn/pins.h"
 
 namespace baton::tree {

@@ -27,16 +27,16 @@ enum class Purpose : std::uint8_t {
   kStatus,
   kSwitchover,
   kVouch,
-  kKnownPast,  // Voters ask this too.
-  kFetch,      // Starts a rescue.
-  kBackup,     // The answer is that of replication/backup.h.
-  kInventory,  // Of fresh_start.h. Only nodes ask this.
-  kReaders,    // Of share_calls.h. The same.
-  kShares,     // The same, with any number of requests.
-  kPassword,   // Sealed (etcd/password.h). Only nodes ask this.
-  kSnapshot,   // As kSlot, of txn/kept_snapshots.h. It is no operator's, but came later.
-  kHotPages,   // Of roles/understudy.h. The same.
-  kWarmUp,     // Of the same, with many answers.
+  kKnownPast,   // Voters ask this too.
+  kFetch,       // Starts a rescue.
+  kBackup,      // The answer is that of replication/backup.h.
+  kInventory,   // Of fresh_start.h. Only nodes ask this.
+  kReaders,     // Of share_calls.h. The same.
+  kShares,      // The same, with any number of requests.
+  kPassword,    // Sealed (etcd/password.h). Only nodes ask this.
+  kSnapshot,    // As kSlot, of txn/kept_snapshots.h. It is no operator's, but came later.
+  kHotPages,    // Of roles/understudy.h. The same.
+  kWarmUp,      // Of the same, with many answers.
   kFreshReads,  // The conversation of fresh_asker.h. Only nodes ask this.
 };
 

@@ -63,7 +63,8 @@ void answer_fresh_reads(replication::Channel& channel,
     channel.receive(after(replication::kPatience));
     std::string answer;
     const std::optional<Lsn> number = tell(after(kSilenceLimit / 2));
-    if ((can_tell = number.has_value())) {
+    can_tell = number.has_value();
+    if (can_tell) {
       ByteWriter(answer).fixed(*number);
     }
     channel.send(answer, after(kSilenceLimit));

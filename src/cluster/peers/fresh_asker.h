@@ -1,5 +1,5 @@
-// Carries a replica's questions for txn::FreshReads to the primary, one at a time, over a connection
-// that lasts while there are any.
+// Carries a replica's questions for txn::FreshReads to the primary, one at a time, over a
+// connection that lasts while there are any.
 //
 //   replica: empty    primary: a position's number, or nothing if it cannot tell
 #pragma once

@@ -140,7 +140,7 @@ class Session {
 
   Environment env_;
   SqlText text_;
-  bool is_fresh_ = false;  // That wait has ended since the statement began.
+  bool is_fresh_ = false;         // That wait has ended since the statement began.
   bool was_just_parsed_ = false;  // In this exchange, so its Bind is of the same statement.
   Foresight foresight_;
   RecentMemory recent_;
