@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <limits>
 #include <optional>
 
 #include "base/clock.h"
@@ -34,6 +35,8 @@ class FreshReads {
   enum class Round : std::uint64_t {};
   // Begins one once a session waits for one that has no answer. Nothing at the deadline.
   std::optional<Round> begin_round(Deadline deadline);
+  // From now on begin_round() never waits. For when the store closes.
+  void release_asker() { wanted_.advance(std::numeric_limits<std::uint64_t>::max()); }
   // With what tell() gave for a question that was sent after the round began.
   void answer(Round round, Lsn number);
 

@@ -9,7 +9,6 @@
 namespace baton::cluster {
 namespace {
 
-constexpr Duration kPauseBetweenLooksAtStop = std::chrono::milliseconds(100);
 constexpr Duration kPauseAfterNoAnswer = std::chrono::milliseconds(20);
 constexpr Duration kLongestIdleLine = replication::kPatience / 2;
 
@@ -23,15 +22,15 @@ FreshAsker::FreshAsker(txn::FreshReads& reads, Peers& peers, std::function<std::
 
 void FreshAsker::run(const std::stop_token& stop) {
   runtime::describe_thread("fresh reads", runtime::Priority::kCommits);
-  while (!stop.stop_requested()) {
-    if (const auto round = reads_.begin_round(after(kPauseBetweenLooksAtStop))) {
-      try {
-        ask(*round, stop);
-      } catch (const runtime::NetworkError& error) {
-        spdlog::debug("the primary does not answer for fresh reads: {}", error.what());
-      }
-      std::this_thread::sleep_for(kPauseAfterNoAnswer);
+  const std::stop_callback wakes(stop, [&] { reads_.release_asker(); });
+  for (auto round = reads_.begin_round(kNever); round && !stop.stop_requested();
+       round = reads_.begin_round(kNever)) {
+    try {
+      ask(*round, stop);
+    } catch (const runtime::NetworkError& error) {
+      spdlog::debug("the primary does not answer for fresh reads: {}", error.what());
     }
+    std::this_thread::sleep_for(kPauseAfterNoAnswer);
   }
 }
 
@@ -43,17 +42,14 @@ void FreshAsker::ask(txn::FreshReads::Round round, const std::stop_token& stop) 
   replication::Channel channel = Peers::connect(peers_.find(primary));
   const std::stop_callback hangs_up(stop, [&] { channel.shutdown(); });
   peers_.introduce(channel, Purpose::kFreshReads, primary);
-  for (std::optional next = round; next;) {
+  for (std::optional next = round; next && !stop.stop_requested();
+       next = reads_.begin_round(after(kLongestIdleLine))) {
     channel.send({}, after(kSilenceLimit));
     const std::string_view answer = channel.receive(after(kSilenceLimit));
     if (answer.size() != sizeof(Lsn)) {
       return;
     }
-    reads_.answer(*std::exchange(next, std::nullopt), load<Lsn>(answer.data()));
-    for (const Deadline idle = after(kLongestIdleLine);
-         !next && !stop.stop_requested() && Clock::now() < idle;) {
-      next = reads_.begin_round(after(kPauseBetweenLooksAtStop));
-    }
+    reads_.answer(*next, load<Lsn>(answer.data()));
   }
 }
 

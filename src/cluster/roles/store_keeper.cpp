@@ -104,7 +104,6 @@ void StoreKeeper::open() {
 }
 
 void StoreKeeper::close() {
-  fresh_asker_.reset();
   stop_relaying();
   std::unique_ptr<txn::Store> store;
   std::shared_ptr<replication::Feed> feed;
@@ -134,6 +133,7 @@ void StoreKeeper::close() {
   probation_.detach();
   pages_.detach();
   door_.detach();
+  fresh_asker_.reset();
   {
     const std::scoped_lock others_have_left(describing_, lending_, backing_up_);
   }  // Not held any longer, since closing can wait for the disk.
