@@ -75,6 +75,23 @@ def test_every_way_to_learn_a_position_can_be_waited_for_with_psql(cluster):
                             node=2) == f"success\n{rows}|t\n"
 
 
+def test_a_primary_waits_for_a_position_that_no_commit_follows(cluster):
+    def wait_for_the_end(session):
+        position = value_of(writer, "SELECT pg_current_wal_lsn()::text")
+        assert value_of(session, f"WAIT FOR LSN '{position}' WITH (TIMEOUT '60s')") == "success"
+        return position
+
+    cluster.psql("CREATE TABLE t (n int)")
+    with cluster.connect() as writer, cluster.connect() as reader:
+        for step in ("BEGIN; INSERT INTO t VALUES (1); SELECT pg_current_xact_id()", "ROLLBACK"):
+            writer.execute(step)
+            last = wait_for_the_end(reader)
+    cluster.kill(cluster.primary())
+    with cluster.connect() as writer:
+        assert value_of(writer, f"WAIT FOR LSN '{last}' WITH (TIMEOUT '60s')") == "success"
+        wait_for_the_end(writer)
+
+
 def test_all_nodes_show_independent_commits_in_one_order(cluster):
     writers, commits = 4, 500
     cluster.psql("CREATE TABLE t (id int PRIMARY KEY, n int);"
