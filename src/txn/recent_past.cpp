@@ -106,6 +106,11 @@ void RecentPast::resume() {
       at_promotion_ = empty_chunk_at_end(core_.order);
     }
     Moment start = at_promotion_->start();
+    // Nothing here tells whether its last commit came before a loss. The next one settles that.
+    start.follows_loss = core_.log.numbering().last_loss() != Lsn{};
+    if (start.follows_loss) {
+      core_.order.append_commit(core_.order.assign_id());
+    }
     if (last) {
       start.elapsed = last->end().elapsed_at({.commit_time = start.snapshot.commit_time});
     }

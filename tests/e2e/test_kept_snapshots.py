@@ -144,7 +144,8 @@ def test_they_and_their_roles_wait_for_cluster_version_6(start_cluster, build, b
     cluster.psql("CREATE ROLE keeper")
     grant = "GRANT pg_keep_snapshots TO keeper"
     with cluster.connect() as session:
-        for refused in (grant, "SELECT baton_keep_snapshot('a', '1 hour')"):
+        for refused in (grant, "SELECT baton_keep_snapshot('a', '1 hour')",
+                        "CREATE VIEW v AS TABLE baton_snapshots"):
             with pytest.raises(errors.FeatureNotSupported, match="cluster version 6"):
                 session.execute(refused)
     raise_version(cluster, baton, 6)

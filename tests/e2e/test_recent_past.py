@@ -118,8 +118,9 @@ def test_a_restored_cluster_has_it(standalone, vault, start_cluster):  # noqa: F
     assert rows_at(restored, moment) == [(1,)]
 
 
-def test_a_moment_whose_commits_were_given_up_is_refused(cluster, baton):
-    restart_with_history(cluster, "1h")
+@pytest.mark.parametrize("at_first", ["1h", "off"])
+def test_a_moment_whose_commits_were_given_up_is_refused(cluster, baton, at_first):
+    restart_with_history(cluster, at_first)
     kept = after(cluster, "CREATE TABLE t AS SELECT 1 AS n")
     cluster.psql("UPDATE t SET n = 2")
     wait_until(lambda: cluster.primary() == 0 or cluster.switch_over(0), "node 0 leads")
@@ -131,5 +132,7 @@ def test_a_moment_whose_commits_were_given_up_is_refused(cluster, baton):
     lose_two_disks(cluster)
     assert baton("recover", "--dir", cluster.folder, "--trust", "node2").returncode == 0
     cluster.wait_until_all_serve()
+    restart_with_history(cluster, "1h")
     assert "given up" in refusal_at(cluster, lost)
-    assert rows_at(cluster, kept) == [(1,)]
+    assert rows_at(cluster, after(cluster, "SELECT")) == [(2,)]
+    assert at_first == "off" or rows_at(cluster, kept) == [(1,)]

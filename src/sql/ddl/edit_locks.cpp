@@ -4,6 +4,7 @@
 #include "base/schedule_point.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/edit.h"
+#include "txn/kept_snapshots.h"
 
 namespace baton::sql::ddl {
 
@@ -124,6 +125,10 @@ void Edit::hold(std::uint64_t object) {
 void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
   const Table* table = seen.find_relation(relation).table;
   if (table == nullptr || table->kind == TableKind::kSystem) {
+    if (table != nullptr && table->name == "baton_snapshots" &&  // The last release lacks it.
+        transaction().store().log().version() < txn::kVersionOfKeptSnapshots) {
+      throw unsupported("a definition that uses baton_snapshots before cluster version 6");
+    }
     return;
   }
   authority(*catalog()).require(*seen.find_schema(table->schema), catalog::kUsage);
