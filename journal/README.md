@@ -16,6 +16,10 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [retention-limit](retention-limit.md) | Old versions and slots may keep as much as the disk has room for |
 | [transaction-outcomes](transaction-outcomes.md) | Only rollbacks are recorded, in a ring of bits, so that a client can ask how its commit ended |
 | [prior-art](prior-art.md) | Where other engines' failures led away from PostgreSQL's design |
+| [kept-snapshots](kept-snapshots.md) | A kept snapshot is a log record, and the primary resolves its name |
+| [recent-past](recent-past.md) | The log's endings are stored in pages, and give any moment's snapshot |
+| [reading-past-rows](reading-past-rows.md) | A past table is read by a query of its own |
+| [serializable](serializable.md) | Not built: validating reads at commit |
 
 ## Locks and commits
 
@@ -28,6 +32,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [bulk-row-locks](bulk-row-locks.md) | Past a budget, a transaction's row locks go into Bloom filters |
 | [the-cached-nights-tail](the-cached-nights-tail.md) | Local replicas get cores of their own, and a node's use of its disk follows its syncs |
 | [commit-latency](commit-latency.md) | Batches of log are spaced by the time that one takes to save, and the log's threads get priority |
+| [counts-under-constraints](counts-under-constraints.md) | A row count leaves early if the statement would do the same to the saved row |
+| [cancelling](cancelling.md) | Whoever waits for a row that is being rolled back undoes it |
 
 ## Storage
 
@@ -45,9 +51,9 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [cpu-of-a-payment](cpu-of-a-payment.md) | Queues were the dear part of a miss. Prefetching and a profile-guided build gain little |
 | [rounds](rounds.md) | Writers that share their system calls cost up to a tenth less, and wait a little longer. Huge pages gain nothing |
 | [packed-leaves](packed-leaves.md) | A leaf is cached, read and changed in its stored form, and hot rows are cached apart |
-| [side-tree](side-tree.md) | A design, not yet built: a row's wide values lie in a second tree under its key, and its stamp stays the only lock |
-| [tight-leaves](tight-leaves.md) | Arithmetic, not yet built: what would waste less of the pool on a leaf |
-| [disk-queue](disk-queue.md) | Scans take their leaves from one stream, and local reads share no table. With the disk's counts, and a design for page servers' queue |
+| [side-tree](side-tree.md) | A row's wide values lie in a second tree under its key, its stamp stays the only lock, and old rows move under their own stamps |
+| [tight-leaves](tight-leaves.md) | The pool is cut into runs of blocks, leaves share symbol tables, and old stamps are cleared but for their writers |
+| [disk-queue](disk-queue.md) | A page server answers each read as it ends, writers first, under a depth that follows their waits. That at first hurt reports |
 | [tree-handle](tree-handle.md) | Every read of entries passes through one handle, which checks the pin |
 | [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored packed, in 512-byte sectors |
 | [purging](purging.md) | Large deletes, cleanup and rollback sort their keys, and change each leaf once |
@@ -60,6 +66,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [date-style](date-style.md) | Ambiguous dates stay out of shared plans, and stored ones are always read month first |
 | [row-format](row-format.md) | Fixed-width columns have fixed offsets, so an update changes few bytes |
 | [online-check](online-check.md) | Trees are checked without locks, and indexes by sums of hashes |
+| [row-order](row-order.md) | Rows may lie in the order of their insertion, but the key's order stays the default |
+| [ledger](ledger.md) | What a ledger with random keys reads and writes beyond memory |
 
 ## The cluster
 
@@ -85,6 +93,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [lending-rows-and-columns](lending-rows-and-columns.md) | Readers borrow excerpts of leaves, which never enter the pool |
 | [page-servers](page-servers.md) | Repair, cache misses and rebuilding a shard all borrow a page in the same way |
 | [tls](tls.md) | TLS lies beneath the sockets, and peers key it by the cluster's secret |
+| [warm-successors](warm-successors.md) | Voters read the primary's hot pages, and every node its own after a start |
 
 ## SQL
 
@@ -114,6 +123,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [deferred-constraints](deferred-constraints.md) | A deferred foreign key queues key values, and a clashing unique entry is set aside |
 | [concurrent-index-build](concurrent-index-build.md) | An index is built from a snapshot, and then repaired |
 | [privileges](privileges.md) | Privileges are checked against the newest catalog, on every run |
+| [answers-that-still-differ](answers-that-still-differ.md) | Which answers still differ from PostgreSQL's |
 
 ## Sessions and operation
 
@@ -148,6 +158,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [incremental-backups](incremental-backups.md) | A backup is one node's log, and layers of pages from any nodes |
 | [backups-to-object-storage](backups-to-object-storage.md) | A backup is the chunks of a copy, in an envelope that compresses and encrypts, in a folder or a bucket |
 | [change-stream](change-stream.md) | Published changes get log records of their own, which name their shape by its hash |
+| [resuming-dumps](resuming-dumps.md) | A dump resumes from a kept snapshot, which it knows by its token |
 
 ## Tests and runs
 
