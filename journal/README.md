@@ -19,6 +19,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [kept-snapshots](kept-snapshots.md) | A kept snapshot is a log record, and the primary resolves its name |
 | [recent-past](recent-past.md) | The log's endings are stored in pages, and give any moment's snapshot |
 | [reading-past-rows](reading-past-rows.md) | A past table is read by a query of its own |
+| [fresh-reads](fresh-reads.md) | A replica's sessions share rounds of questions to a primary that a voter has confirmed |
 | [serializable](serializable.md) | Not built: validating reads at commit |
 
 ## Locks and commits
@@ -66,6 +67,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [date-style](date-style.md) | Ambiguous dates stay out of shared plans, and stored ones are always read month first |
 | [row-format](row-format.md) | Fixed-width columns have fixed offsets, so an update changes few bytes |
 | [online-check](online-check.md) | Trees are checked without locks, and indexes by sums of hashes |
+| [runs-on-disk](runs-on-disk.md) | Loads and merges write 16 neighbours together, so a scan reads them with one request |
 | [row-order](row-order.md) | Rows may lie in the order of their insertion, but the key's order stays the default |
 | [ledger](ledger.md) | What a ledger with random keys reads and writes beyond memory |
 
@@ -172,6 +174,9 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [handoff-stress](handoff-stress.md) | Imports and scans stay right under stress, and what had made scans slow |
 | [schedules](schedules.md) | Where several sessions behaved otherwise than on PostgreSQL |
 | [night-driver](night-driver.md) | How the night's clients measure without disturbing it |
+| [where-the-time-goes](where-the-time-goes.md) | What the nodes do and wait for in the night at 100 GB on disk, after each big change |
+| [the-night-at-ten-times](the-night-at-ten-times.md), [the-night-at-100-gb-on-many-machines](the-night-at-100-gb-on-many-machines.md) | The night beyond memory on separate machines |
+| [loans-over-a-distance](loans-over-a-distance.md) | With 2 ms between nodes, a loan takes 3 ms and seldom holds up a lock. The ceiling on separate machines is still unexplained |
 | [baseline](baseline.md) | The first full night, and what limited it |
 | [held-snapshot-runs](held-snapshot-runs.md) | Throughput holds under an old snapshot, and p99 does not always |
 | [a-thousand-replicas](a-thousand-replicas.md) | The primary's cost stays level from 12 replicas to 1,000 |

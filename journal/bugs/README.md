@@ -202,6 +202,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A hashed EXISTS failed on other rows](hashed-exists-fails-on-other-rows.md)
 - [A held reply to anything but a query still ignored cancels and timeouts](held-reply-to-set-ignores-cancel.md)
 - [A held reply's timeout counted the client's pause, and missed a Flush](held-reply-timed-out-wrongly.md)
+- [A history that began after a recovery answered for the time that was lost](history-begun-after-a-loss.md)
 - [A host name's first address, if silent, hid its others](silent-address-hid-the-next.md)
 - [A hung backup volume took former primaries out of the cluster](hung-archive-stopped-commits.md)
 - [A join split a window's partition](join-condition-splits-a-windows-partition.md)
