@@ -91,3 +91,14 @@ With [kept snapshots](kept-snapshots.md) or [the history](recent-past.md), the n
 
 A reader takes a link in its next step, not at once, so that a scan still fetches a leaf's versions together.
 Linking across a base that had narrowed its margins made the model test stop at a delta that did not fit.
+
+`bench/time_kept_snapshots.py --keep` ran once for each, on three cores of a busy machine, with 60,000 to 80,000 accounts and about 900,000 payments. The figures are a
+replica's CPU in each of the eight snapshots, over a new snapshot's. The aim was 3 at most.
+
+| | A hot row's lookup | The first sum | A later sum | `COPY` |
+|---|---|---|---|---|
+| Before | 1.3 to 1.8 | 9 to 66 | 12 to 91 | 3.4 to 17.5 |
+| After | 0.8 to 1.7 | 7 to 26 | 0.14 to 0.26 | 2.7 to 9.1 |
+
+The generations gain the first sum and `COPY`, and the cached columns the later sum. **A first scan misses the aim**, as the oldest snapshot's always has. A new snapshot sums a row in about 40 ns, and one step back
+takes about 280, of which decoding and copying are a fifth each. Only an old value that stays in the leaf could close that.
