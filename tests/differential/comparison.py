@@ -77,6 +77,9 @@ def compare(workload: Workload, seed: int, postgres: Session, baton: Session) ->
                         "SET search_path = generated; SET TimeZone = 'America/New_York'")
         for sql in schema:
             session.execute(sql)
+    if seed % 2:  # PostgreSQL has no such option, and it must change no answer.
+        for table in tables[::2]:
+            baton.execute(f"ALTER TABLE {table.name} SET (row_order = insertion)")
 
     report, queries = Report(schema), Queries(random, tables)
     for _ in range(workload.rounds):

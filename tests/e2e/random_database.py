@@ -115,7 +115,8 @@ class History:
             f"CREATE SEQUENCE {new} AS smallint INCREMENT -3 CYCLE",
             f"CREATE TABLE {new} ({columns})",
             f"CREATE TABLE {new} (id serial PRIMARY KEY WITH (fillfactor = 50), {columns}) "
-            f"WITH (autovacuum_enabled = {literal(self.pick(TEXTS))})",
+            f"WITH (autovacuum_enabled = {literal(self.pick(TEXTS))}"
+            f"{self.pick(['', ', row_order = insertion'])})",
             f"CREATE VIEW {new} AS SELECT {self.pick(self.columns(table))[0]}, "
             f"{literal(self.pick(TEXTS))} AS {self.new_name()}, "
             f"{literal(self.schema())}::regnamespace AS s, {literal(self.role())}::regrole AS r "
@@ -136,6 +137,7 @@ class History:
             f"{alter} ADD UNIQUE ({column}) WITH (fillfactor = 60) {self.pick(['', 'DEFERRABLE'])}",
             f"{alter} ADD FOREIGN KEY ({column}) REFERENCES {self.relation()} NOT VALID",
             f"{alter} RENAME {column} TO {self.new_name()}", f"{alter} RENAME TO {self.new_name()}",
+            f"{alter} SET (row_order = {self.pick(['insertion', 'insertion', 'key'])})",
             f"{alter} SET SCHEMA {self.schema()}", f"{alter} REPLICA IDENTITY FULL",
             f"{alter} ALTER {column} SET NOT NULL; CREATE UNIQUE INDEX who ON {table} ({column}); "
             f"{alter} REPLICA IDENTITY USING INDEX who",

@@ -36,6 +36,7 @@ class Drawing:
         self.subscription, self.publisher = subscription, subscription.publisher
         self.is_from_postgres = not isinstance(self.publisher, BatonEnd)
         self.numbers = itertools.count(1)
+        self.orders = Random(seed)  # Its own, so that it does not change the other steps.
 
     def moves(self, only: str) -> Sequence[Move]:
         """All of them if `only` is set, for the caller to choose from."""
@@ -164,6 +165,7 @@ class Drawing:
         for table in self.tables.values():
             if not table.is_partitioned:
                 yield Step("there", self.insert(table))
+        yield from self.reorder()
         yield from self.first_publications()
         self.look()
         if not self.publications:
@@ -176,6 +178,15 @@ class Drawing:
     def fall_behind(self) -> Steps:
         if how := self.pick("disabled", "disabled", "held", "held", "locked", "paused", ""):
             yield Step("behind", how)
+
+    def reorder(self) -> Steps:
+        """Either end may keep a table's rows in either order. PostgreSQL has only one."""
+        self.look()
+        for side in ["here"] if self.is_from_postgres else ["here", "there"]:
+            for name in self.tables:
+                if self.orders.random() < 0.3:
+                    order = self.orders.choice(["insertion", "insertion", "key"])
+                    yield Step(side, f"ALTER TABLE {name} SET (row_order = {order})")
 
     def disturb(self) -> Steps:
         kind = self.random.random()
@@ -196,6 +207,7 @@ class Drawing:
         if self.maybe(0.85):
             yield self.check
         for _ in range(rounds):
+            yield from self.reorder()
             yield from self.fall_behind()
             for _ in range(self.random.choice([1, 1, 2, 2, 3, 5])):
                 yield from self.writes()
