@@ -40,3 +40,5 @@ as `pg_restore` does, since the rows then show whether they came in the key's or
 
 With the option forced on every table, the differential tests agreed with PostgreSQL. Nine of the SQL cases differed, in their plans, in limits on
 keys, in the order of waiting upserts, and where dropping the key no longer rewrites the table.
+
+Both orders are now mixed in the history checker, which also switches them under its writers, and in the generators of schemas, subscriptions and dumps.
