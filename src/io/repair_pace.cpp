@@ -11,7 +11,7 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kRepairRound = std::chrono::milliseconds(100);
 // Each try that goes too far costs some commits a wait, so near the last such rate it creeps.
-constexpr double kFirstGrowth = 1.5;
+constexpr double kFirstGrowth = 1.15;
 constexpr double kGrowth = 1.1;
 constexpr double kGrowthNearLimit = 1.01;
 constexpr double kNearness = 0.8;
@@ -36,7 +36,8 @@ void RepairPace::judge(Deadline now) {
 Deadline RepairPace::next_turn(std::uint64_t units, bool commits_suffer, Deadline now) {
   units_ += units;
   have_suffered_ = have_suffered_ || commits_suffer;
-  if (now >= judged_ + kRepairRound) {
+  // The first sign does not wait for the round's end, once there is enough to tell its rate by.
+  if (now >= judged_ + (have_suffered_ && !had_suffered_ ? kRepairRound / 5 : kRepairRound)) {
     judge(now);
   }
   turn_ = std::max(turn_, now - kMostArrears) +
