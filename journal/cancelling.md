@@ -19,4 +19,7 @@ So the look and the queueing are under one lock.
 A rollback of more than a megabyte of log now goes to the background thread, which also frees its explicit row locks and table locks, and lets its session answer. With two there already, the session does its own, or clients
 could make work faster than it is undone.
 
+`bench/run_peak.py --cases cancel --accounts 300000 --memory 128MB --rate 3000`, three runs in turn with dba5cdf4: the payment waited 24, 19 and 4 ms, where it had waited 1,617, 1,514 and 1,236. The job's own wait fell in the same way.
+The payment's gain is from undoing ahead, and the job's from the background, but the two were timed only together. The other payers' p99 got no better. It stayed over 10 ms for longer than before in all three runs, on four cores that the background's work now shares.
+
 Left as it was: a schema change rolls back in its session and keeps its table locks until then. A rollback to a savepoint frees its stamps at once, but its session, and locks from `FOR UPDATE`, wait for the end.

@@ -80,3 +80,6 @@ fell sick a day later would be stuck. So it lapses, unless the successor had the
 
 "Slow from the start" was left alone on purpose above, for a primary at a distant site. That primary is now kept only by zones. Dropping the rule was not enough. For its first second a new primary is compared with times that its voters took to
 itself, which gave it a quick past, so a past now takes three seconds. And the simulation showed that with no past, any read counted as overload. Only a trial can tell then.
+
+With real faults (`bench/run_peak.py --cases lossy-link short-cpu --accounts 300000 --memory 256MB --rate 6000`, three runs in turn with dba5cdf4), a primary with 5% loss handed over after 4.6 to 4.7 s, and one with 15% of a core after 4.4 to 4.8 s.
+Before, neither did in 16 s, and p99 stayed near 450 ms and 1.7 s. Each run had one handover. That loss was on loopback, whose traffic is not counted, so only the simulation has tried the trial for loss. The same goes for another program on the cores.

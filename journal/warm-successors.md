@@ -28,3 +28,22 @@ the disk, because a rank orders one process's requests, and nodes may share a di
 
 A restarted replica answers at once, since cold answers beat none, but fails `/health/replica` until it has read its list. That ends after a minute, or a cluster that restarts as a whole
 would have no replica in its balancer for as long as the slowest disk needs.
+
+## Figures
+
+`bench/run_peak.py --cases cold-failover cold-switchover --disk-reads 3000 --accounts 2000000 --memory 1GB --replica-memory 128MB --rate 12000`, on 7 cores beside four other clusters, in turn with dba5cdf4.
+The voters had been restarted about 7 s before, without their lists. Seconds, in the order of the runs:
+
+| | Before | After |
+|---|---|---|
+| Killed: nine tenths of the rate is back | 8.75, 9.25, 9.0 | 0.5, 0.5, 0.25 |
+| And p99, for 3 s together | Not within the case's 13 s | 2.25, 0.75, **8.0** |
+| Switchover: the rate | 7.0, 8.75, 6.5 | 0.25, 0.25, 0.25 |
+| And p99 | The same | 0.75, 0.25, 0.5 |
+
+We do not know what spoilt the third run. Its rate was back at once, and p99 ended at 4.2 ms. The two commits also differ in the pool and in the side tree, which make the hot pages fewer, so not all of the gain need be this change's.
+The switchover's own warming had little left to do, and took under 0.2 s. The tests count misses for each part alone: 950 on a cold node, and under 100 after each of the three.
+
+Not measured: what a voter's own reports lose to their quarter, and any of it at 100 GB.
+
+At first the list was read during recovery. On paper that shares a capped disk with the replay that commits wait for, so it now comes after.
