@@ -34,10 +34,11 @@ struct TailSample {
 struct Lesson {
   std::shared_ptr<const SymbolTable> symbols;  // None if LZ4 is better.
   double ratio = 1;
+  bool is_proven = false;  // It has held its own against symbols from a later sample.
 };
 
-// Leaves can share a table in memory only while it is kept, so it is unless it does clearly worse
-// than it did, and than a new one does.
+// Leaves can share a table in memory only while it is kept, so it is unless a new one does
+// clearly better. Once it is proven, no new one is sought while it does as well as it did.
 Lesson learn_from(TailSample sample, const Lesson& earlier) {
   const std::size_t bytes = sample.text.size();
   sample.text.append(kLongestSymbol, '\0');
@@ -49,9 +50,9 @@ Lesson learn_from(TailSample sample, const Lesson& earlier) {
     return Lesson{std::move(symbols), packed / bytes};
   };
   const Lesson as_before = earlier.symbols ? try_out(earlier.symbols) : Lesson{};
-  if (earlier.symbols && as_before.ratio < kLossForNewSymbols * earlier.ratio &&
+  if (earlier.is_proven && as_before.ratio < kLossForNewSymbols * earlier.ratio &&
       !beats_symbols(sample.bytes_by_lz4, as_before.ratio * bytes)) {
-    return {earlier.symbols, std::min(earlier.ratio, as_before.ratio)};
+    return {earlier.symbols, std::min(earlier.ratio, as_before.ratio), true};
   }
   std::vector<std::string_view> tails;
   for (std::size_t start = 0; const std::size_t end : sample.ends) {
@@ -59,8 +60,9 @@ Lesson learn_from(TailSample sample, const Lesson& earlier) {
     start = end;
   }
   const Lesson fresh = try_out(std::make_shared<const SymbolTable>(tails, sample.nodes));
-  const Lesson& best =
-      earlier.symbols && as_before.ratio < kLossForNewSymbols * fresh.ratio ? as_before : fresh;
+  const Lesson best = earlier.symbols && as_before.ratio < kLossForNewSymbols * fresh.ratio
+                          ? Lesson{earlier.symbols, as_before.ratio, true}
+                          : fresh;
   return beats_symbols(sample.bytes_by_lz4, best.ratio * bytes) ? Lesson{} : best;
 }
 
