@@ -86,7 +86,7 @@ void queue_changes(LocalStore& store, std::uint64_t slice, std::size_t share, in
   const PageId first{slice * kSlicePages};
   Slice& queues = *store.locate(first).slice;
   for (std::uint64_t index = 0; index < kSlicePages; ++index) {
-    if (round == 0 || queues.queued_bytes(index) >= 2 * share) {
+    if (round == 0 || queues.queued_run(index).bytes[index % kPagesInRun] >= 2 * share) {
       written.add(PageId{raw(first) + index},
                   {.sectors = 1, .checksum = static_cast<std::uint32_t>(random())},
                   std::string(kSectorBytes, 'p'));
