@@ -1,13 +1,11 @@
 """With baton.fresh_reads, a replica's statement has every acknowledged commit, or is refused."""
 
 import contextlib
-import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import wait_until
+from harness import paused, wait_until
 
 FRESH = "SET baton.fresh_reads = on"
 COUNT = "SELECT n FROM t"
@@ -22,15 +20,10 @@ def three(start_cluster):
 
 
 @contextlib.contextmanager
-def paused(cluster, *nodes):
-    pids = [cluster.status()[node]["pid"] for node in nodes]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
+def both_paused(cluster, one, other):
+    status = cluster.status()
+    with paused(status[one]["pid"]), paused(status[other]["pid"]):
         yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
 
 
 def test_each_way_to_read_sees_the_last_commit(three):
@@ -60,7 +53,7 @@ def test_it_is_refused_with_no_primary_and_can_be_turned_off(three):
     with three.connect(2) as reader, three.connect(2) as report:
         reader.execute(f"{FRESH}; SET baton.fresh_reads_timeout = '200ms'")
         report.execute(f"{FRESH}; BEGIN ISOLATION LEVEL REPEATABLE READ; {COUNT}")
-        with paused(three, 0, 1):
+        with both_paused(three, 0, 1):
             with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="fresh read"):
                 reader.execute(COUNT)
             reader.execute("SET baton.fresh_reads_timeout = 0; SET statement_timeout = '100ms'")
@@ -75,8 +68,8 @@ def test_a_primary_that_no_voter_confirms_gives_no_answer(start_cluster):
     cluster.wait_for_replicas()
     with cluster.connect(3) as reader:
         reader.execute(f"{FRESH}; SELECT 1; SET baton.fresh_reads_timeout = '300ms'")
-        with paused(cluster, 1, 2), pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState,
-                                                  match="No primary has answered"):
+        with both_paused(cluster, 1, 2), pytest.raises(
+                psycopg.errors.ObjectNotInPrerequisiteState, match="No primary has answered"):
             reader.execute("SELECT 1")
 
 
