@@ -27,6 +27,8 @@ A joiner removes its record once it has stored the manifest, and the leader may 
 
 The manifest's new fields are left out when they are empty. An unfinished restore knows its dump by a checksum of the manifest as it was read, so an older dump must give the same one.
 
-## What is left
+## A dump that is killed at its start
 
-A dump that is killed between claiming its folder and writing its plan leaves a folder that `--resume` refuses as not empty. It has no part yet.
+At first, one that was killed between claiming its folder and writing its plan left a folder that `--resume` refused as not empty. That seemed a matter of milliseconds,
+but keeping the snapshot lies between the two, and takes up to 10 s during a failover. Keeping it first would only have made the gap shorter.
+Now `--resume` takes away a claim that has nothing beside it. Its owner may be alive, so every dump writes one more entry and then reads its claim again, before any part.

@@ -5,6 +5,7 @@ import json
 import random
 import shutil
 import threading
+import types
 
 import object_store
 import psycopg
@@ -14,7 +15,7 @@ import test_dump_machines
 import test_encryption
 import test_object_storage
 from driver.processes import free_ports
-from harness import wait_until
+from harness import paused, wait_until
 from relay import Relay
 from test_dump_machines import DIGEST, output_of, parts_in, start_dump
 
@@ -249,3 +250,41 @@ def test_a_machine_that_had_finished_keeps_its_share_but_not_anothers(lone, star
     assert share
     whole = gathered([leader, joiner], tmp_path / "all")
     assert restored(start_cluster, whole) == lone.rows(DIGEST)
+
+
+@pytest.mark.parametrize("drafts", [[], ["unfinished.new", "resume-12.new/plan.json"]])
+def test_one_that_had_only_claimed_its_folder_starts_afresh(lone, start_cluster, tmp_path, drafts):
+    leader, joiner, address = tmp_path / "a", tmp_path / "b", f"127.0.0.1:{free_ports(1)}"
+    for file in (folder / name for folder in (leader, joiner) for name in ["unfinished", *drafts]):
+        file.parent.mkdir(exist_ok=True)
+        file.touch()
+    assert "not empty" in output_of(start_dump(lone, leader), status=1)
+    dump = start_dump(lone, leader, "--resume", "--listen", address, "--machines=2")
+    output_of(start_dump(lone, joiner, "--resume", "--join", address))
+    output_of(dump)
+    assert restored(start_cluster, gathered([leader, joiner], tmp_path / "c")) == lone.rows(DIGEST)
+
+
+def test_one_that_cannot_be_resumed_is_not_taken_over(lone, tmp_path):
+    with held_dump(lone, tmp_path / "dump", "--resume-within=0"):
+        for part in parts_in(tmp_path / "dump"):  # As in a bucket, before the first is whole.
+            (tmp_path / "dump" / part).unlink()
+        assert "not empty" in output_of(start_dump(lone, tmp_path / "dump", "--resume"), status=1)
+
+
+def test_a_slow_one_that_is_taken_over_writes_no_part(source, start_cluster, tmp_path):
+    folder, replica = tmp_path / "dump", ["-d", f"port={source.address(1).port}", "--no-discover"]
+    pids = [node["pid"] for node in source.status()]
+    known = types.SimpleNamespace(program=source.program, environment=source.environment().copy)
+    with contextlib.ExitStack() as stack:
+        with paused(pids[0]), paused(pids[2]):
+            slow = start_dump(known, folder, *replica)  # It waits to keep its snapshot.
+            wait_until(lambda: any(mark.read_text() for mark in folder.glob("unfinished")),
+                       "it has claimed the folder")
+            stack.enter_context(paused(slow.pid))
+        output_of(start_dump(source, folder, "--resume"))
+        before = times_of(folder, parts_in(folder))
+    refusal = output_of(slow, status=1)  # The second if it had not yet listed the folder.
+    assert "another dump has taken" in refusal or "not empty" in refusal
+    assert times_of(folder, parts_in(folder)) == before and not list(folder.glob("resume-*"))
+    assert restored(start_cluster, folder) == source.rows(DIGEST)

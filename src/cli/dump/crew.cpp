@@ -138,6 +138,7 @@ std::string reopen_share(const DumpOptions& options, std::optional<ResumeRecord>
   }
   const Manifest stored = has_manifest(options.folder) ? read_manifest(options.folder) : Manifest();
   if (stored.id.empty()) {
+    FolderClaim::remove_if_alone(options.folder);
     FolderClaim::require_empty(options.folder);
     return {};
   }
@@ -191,8 +192,11 @@ void work_for(Leader& leader, const DumpOptions& options, EarlierShare& earlier,
       record->keep_only(taken);
     } else {
       claim.emplace(options.folder);
-      if (const std::string id = welcome.value("id", ""); !id.empty()) {
-        record.emplace(options, id);
+      if (const std::string id = welcome.value("id", ""); id.empty()) {
+        claim->confirm_without_record();
+      } else if (record.emplace(options, id); !claim->is_confirmed()) {
+        record->remove();
+        throw claim->taken_over();
       }
     }
     copy_parts(options, welcome.at("reading"), leader, record ? &*record : nullptr, progress);

@@ -239,13 +239,19 @@ class DumpRun {
       require_rows_to_fit(manifest,
                           find_long_rows(coordinator_, options_, reading_, manifest.parts));
     }
-    const FolderClaim claim(options_.folder);
+    FolderClaim claim(options_.folder);
     if (const std::string id = random_hex(8); !manifest.parts.empty() && keep_snapshot(id)) {
       manifest.id = id;
       const DumpPlan plan{manifest, reading_.snapshot, choices_of(options_)};
       ResumeRecord record(options_, id, &plan);
+      if (!claim.is_confirmed()) {
+        keeper_->release();
+        record.remove();
+        throw claim.taken_over();
+      }
       return finish(manifest, record, {});
     }
+    claim.confirm_without_record();
     copy_all(options_, reading_, manifest, nullptr, {});
     if (guard) {
       guard->finish();
@@ -353,6 +359,7 @@ bool resume_dump(const DumpOptions& options) {
     return true;
   }
   if (!record) {
+    FolderClaim::remove_if_alone(options.folder);
     return false;
   }
   DumpPlan plan = record->read_plan();

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <stdexcept>
+#include <algorithm>
 
 #include "base/crypto.h"
 #include "base/error.h"
@@ -36,9 +36,41 @@ FolderClaim::FolderClaim(const DumpFolder& folder) : folder_(folder), mark_(rand
 
 FolderClaim::~FolderClaim() {
   try {
+    if (!entry_.empty()) {
+      folder_.depot().remove({entry_});
+    }
     folder_.depot().remove_own(kClaimMark, mark_);
   } catch (const SqlError& error) {
     fmt::print(stderr, "warning: {}\n", error.message);
+  }
+}
+
+bool FolderClaim::is_confirmed() const {
+  const server::Depot& depot = folder_.depot();
+  return depot.exists(kClaimMark) && depot.read(kClaimMark)->read_rest() == mark_;
+}
+
+void FolderClaim::confirm_without_record() {
+  entry_ = fmt::format("{}-{}", kClaimMark, mark_);
+  folder_.depot().put(entry_, mark_);
+  if (!is_confirmed()) {
+    throw taken_over();
+  }
+}
+
+std::runtime_error FolderClaim::taken_over() const {
+  return std::runtime_error(fmt::format("another dump has taken {} over", folder_.name()));
+}
+
+void FolderClaim::remove_if_alone(const DumpFolder& folder) {
+  std::vector<std::string> others = folder.depot().list("");
+  const auto is_draft = [](const std::string& name) {
+    return name.ends_with(".new") &&
+           (name.starts_with(kClaimMark) || name.starts_with(ResumeRecord::kPrefix));
+  };
+  if (std::erase(others, kClaimMark) != 0 && std::ranges::all_of(others, is_draft)) {
+    folder.depot().remove(others);
+    remove_abandoned(folder);
   }
 }
 

@@ -21,7 +21,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DumpPlan, manifest, snapshot, choices)
 
 namespace {
 
-constexpr std::string_view kRecordPrefix = "resume-";
 constexpr const char* kPlanName = "plan.json";
 constexpr const char* kRecordLockName = "lock";
 constexpr const char* kFinishedSuffix = ".done";
@@ -53,15 +52,15 @@ std::unique_ptr<server::Depot::Lock> take_record_lock(const DumpOptions& options
 
 std::optional<std::string> ResumeRecord::find(const DumpFolder& folder) {
   for (const std::string& name : folder.depot().list("")) {
-    if (name.starts_with(kRecordPrefix) && is_dump_id(name.substr(kRecordPrefix.size()))) {
-      return name.substr(kRecordPrefix.size());
+    if (name.starts_with(kPrefix) && is_dump_id(name.substr(kPrefix.size()))) {
+      return name.substr(kPrefix.size());
     }
   }
   return std::nullopt;
 }
 
 ResumeRecord::ResumeRecord(const DumpOptions& options, const std::string& id, const DumpPlan* plan)
-    : options_(options), folder_(options.folder), subfolder_(std::string(kRecordPrefix) + id) {
+    : options_(options), folder_(options.folder), subfolder_(std::string(kPrefix) + id) {
   if (!is_dump_id(id)) {  // It may be another machine's word.
     throw std::runtime_error("the dump has an invalid ID");
   }

@@ -28,6 +28,8 @@ using FinishedParts = std::map<std::string, Digest>;  // By file.
 
 class ResumeRecord {
  public:
+  static constexpr std::string_view kPrefix = "resume-";  // Of the subfolder, before the ID.
+
   // The ID of the unfinished dump in the folder.
   static std::optional<std::string> find(const DumpFolder& folder);
 
