@@ -42,3 +42,7 @@ An unnamed Parse and the Bind that came with it share a wait. `SET` does not wai
 
 The first asking thread looked for its stop every 100 ms, and a closing node joined it before it turned clients away. The history checker saw a session
 that connected after the node had said that it was shutting down. The thread is now woken, and joined after the sessions have ended.
+
+## Not yet measured
+
+The night's reports with fresh reads, against without. `PGOPTIONS='-c baton.fresh_reads=on' bench/run_night.py` should give that.
