@@ -197,7 +197,8 @@ bool SideMove::advance(Work& work) {
   constexpr int kRangesAtStage = 2;
   std::array<int, raw(Stage::kSwept)> taken{};
   for (Range& range : ranges_) {
-    if (!range.awaited || !work.changes.is_below_floor(*range.awaited) ||
+    if (range.stage == Stage::kSwept || !range.awaited ||
+        !work.changes.is_below_floor(*range.awaited) ||
         ++taken.at(raw(range.stage)) > kRangesAtStage) {
       continue;
     }

@@ -222,6 +222,8 @@ TEST_F(MovingRows, CopiesOnlyAShareOfTheRoomAndStripsWithNone) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MovingRows, testing::Range(0, 8));
+// In these, a later range is swept while an earlier one must be swept again.
+INSTANTIATE_TEST_SUITE_P(SweptOutOfOrder, MovingRows, testing::Values(78, 188, 279));
 
 }  // namespace
 }  // namespace baton::catalog
