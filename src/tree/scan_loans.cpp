@@ -112,7 +112,8 @@ void ScanLoans::plan(const Target& from, const Need& need) {
   const std::size_t room = allowed - std::min(allowed, forest_.pool.pages_ahead().load());
   list_leaves(
       from, need,
-      std::min(next_batch_, std::max(room / 8, is_from_disk_ ? kFewLeavesFromDisk : kFirstLeaves)));
+      std::min(next_batch_, std::max(room / 8, is_from_disk_ ? kFewLeavesFromDisk : kFirstLeaves)),
+      room);
   last_batch_ = leaves_.size() - first;
   next_batch_ = std::min(4 * next_batch_, is_from_disk_ ? kMostLeavesFromDisk : kMostLeavesInBatch);
   schedule_point("scan_loans.listed");
@@ -123,14 +124,14 @@ void ScanLoans::plan(const Target& from, const Need& need) {
 }
 
 // As far as their parent goes. A loan costs both ends more than a leaf does, and the lender's disk
-// a request. So a scan that is under way goes on to the end of a run, while there is memory.
-void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most) {
+// a request. So a scan that is under way goes on to the end of a run, as far as `room` allows.
+void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most, std::size_t room) {
   const std::size_t first = leaves_.size();
   const int step = way_ == Way::kForward ? 1 : -1;
   const bool ends_with_run = !is_from_disk_ && last_batch_ > 0 && !runtime::heap::is_tight();
   const auto has_room_for = [&](PageId page) {
     const std::size_t listed = leaves_.size() - first;
-    return listed < most || (ends_with_run && listed < most + pages::kPagesInRun &&
+    return listed < most || (ends_with_run && listed < std::min(most + pages::kPagesInRun, room) &&
                              (raw(page) ^ raw(leaves_.back().page)) < pages::kPagesInRun);
   };
   while (const std::optional<Path> path = descend(forest_, tree_, from, 1)) {

@@ -43,7 +43,7 @@ class ScanLoans {
   bool is_passed(const Leaf& leaf, const Target& target) const;
   bool is_last(const Leaf& leaf, const Need& need) const;
   void plan(const Target& from, const Need& need);
-  void list_leaves(const Target& from, const Need& need, std::size_t most);
+  void list_leaves(const Target& from, const Need& need, std::size_t most, std::size_t room);
   void ask(std::size_t first, const Need& need);
   void read(std::size_t first, const Need& need);
 
