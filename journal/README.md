@@ -95,6 +95,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [lending-rows-and-columns](lending-rows-and-columns.md) | Readers borrow excerpts of leaves, which never enter the pool |
 | [page-servers](page-servers.md) | Repair, cache misses and rebuilding a shard all borrow a page in the same way |
 | [tls](tls.md) | TLS lies beneath the sockets, and peers key it by the cluster's secret |
+| [repair-and-restart](repair-and-restart.md) | Repair follows what commits suffer. A quick start after a power cut is only designed |
 | [warm-successors](warm-successors.md) | Voters read the primary's hot pages, and every node its own after a start |
 
 ## SQL

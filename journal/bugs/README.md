@@ -44,6 +44,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A `CREATE SUBSCRIPTION` that failed left its slot](failed-subscription-leaves-its-slot.md)
 - [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
 - [A background move filled the disk while an old snapshot lasted](move-fills-the-disk-under-a-snapshot.md)
+- [A background move gave up beside writers of the wide column](move-gave-up-beside-writers.md)
 - [A backup ended just before its new archive began](backup-came-before-its-new-archive.md)
 - [A backup from a deposed primary lacked commits](backup-from-a-deposed-primary.md)
 - [A backup of release 0.3.0 could not be restored for page servers](old-backup-not-restored-for-page-servers.md)

@@ -125,7 +125,8 @@ void ScanLoans::plan(const Target& from, const Need& need) {
 
 // As far as their parent goes. A loan costs both ends more than a leaf does, and the lender's disk
 // a request. So a scan that is under way goes on to the end of a run, as far as `room` allows.
-void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most, std::size_t room) {
+void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most,
+                            std::size_t room) {
   const std::size_t first = leaves_.size();
   const int step = way_ == Way::kForward ? 1 : -1;
   const bool ends_with_run = !is_from_disk_ && last_batch_ > 0 && !runtime::heap::is_tight();
