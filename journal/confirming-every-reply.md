@@ -108,7 +108,11 @@ with 0.5.0 on 32 cores, three times for 3 or 4 s, with `--only writes --replicas
 A star marks a round of runs in which the host kept the machine's cores waiting for 12 to 88 s in all, so the second trial rests on one quiet round.
 In that, the hot row has **0.87** of 0.5.0's rate and Zipfian payments **0.69**, where the threads alone had 0.57 and 0.55 in the first. The target was 1.
 Zipfian payments fill the primary's cores, where polling gains nothing and each question still costs a system call. The price is a core on one voter, and up to 1.4 on the primary.
-The rule for when a worker polls was added after the trials, and nothing was timed between machines.
+Nothing was timed between machines.
+
+Three quiet rounds then compared the finished code with that before it. Zipfian payments rose from 18,800, 19,900 and 20,500 to 26,800, 27,400 and 23,100, and the hot row
+from 5,300, 5,500 and 5,200 to 6,600, 6,600 and 6,700. Pipelined ones were 46,900, 50,900 and 51,700 before, and 44,500, 48,700 and 50,300 after, with much else changed between the two.
+The hot row's rate and CPU were those of a worker that does not poll. A guard for nodes with few cores had counted the thread's cores, and a pinned worker has one. That is mended, and was not timed again.
 
 | Also | |
 |---|---|

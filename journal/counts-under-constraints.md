@@ -18,6 +18,13 @@ With all of a ledger's payments going to one account, a single `CHECK (length(cu
 It runs only if the row's last version is unsaved, and after the write, so the outcome is known by then. If the second try fails, the reply
 waits as before. A foreign key needed nothing: its check only locks the parent, which already notes whether that exists in saved log.
 
+`bench/run_ledger.py --engine baton --payments 100000 --part hot --seconds 4` ran three times on 32 cores, in turn with the build before. Interactive payments to one account, a second:
+
+| | Every constraint | No check or foreign key | Ratio |
+|---|---|---|---|
+| Before | 1,361, 1,475, 1,583 | 3,489, 3,640, 3,651 | 0.39 to 0.43 |
+| Now | 3,433, 3,405, 3,353 | 3,231, 3,656, 3,379 | **0.93 to 1.06** |
+
 ## What it showed of the old rule
 
 The old rule trusted any update by key of a table without constraints. Those told of unsaved commits too, by not failing:

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "runtime/thread.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
@@ -16,7 +17,7 @@ bool is_on_worker() { return Fiber::running() != nullptr; }
 
 void stay_awake(Duration duration) {
   constexpr unsigned kLeastCores = 4;
-  thread_local const bool can_spare_one = allowed_cores() >= kLeastCores;
+  static const bool can_spare_one = count_cores_of_process() >= kLeastCores;
   Worker::current()->stay_awake(can_spare_one ? duration : Duration::zero());
 }
 

@@ -63,6 +63,11 @@ void describe_thread(const char* name, Priority priority) {
   sched_setaffinity(0, sizeof cores, &cores);
 }
 
+unsigned count_cores_of_process() {
+  const cpu_set_t cores = cores_of_process();
+  return CPU_COUNT(&cores);
+}
+
 void pin_thread(unsigned number) {
   cpu_set_t cores = cores_of_process();
   number %= CPU_COUNT(&cores);

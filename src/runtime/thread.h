@@ -18,6 +18,9 @@ void make_room_for_priorities();
 // The name has at most 15 characters. A thread that a pinned one started is set free.
 void describe_thread(const char* name, Priority priority = Priority::kOrdinary);
 
+// How many cores the process may run on, even if the calling thread is pinned to one.
+unsigned count_cores_of_process();
+
 // Keeps the calling thread on the process's core of that number, counting round from its lowest.
 void pin_thread(unsigned number);
 
