@@ -83,6 +83,9 @@ Rows count only from the partition's first description. Otherwise, moving rows t
 Comparing values in the first copy would miss an empty table, and `copy_data = false`. So the publisher's expression is bound over the table here, and both are printed with their casts.
 Two ways to write the same formula give a doubt, which a comparison lifts.
 
+The bodies of the functions that they call are not compared, and `tests/known_issues/test_subscribers.py` shows the difference. A new column's marker would have to carry them too.
+It also shows a nested function that is replaced on PostgreSQL, whose `pg_depend` knows nothing of the calls in a quoted body. A Baton publisher stops the table for that.
+
 ## A new column's old rows
 
 They get no values from the stream. So the value that they have there, from `attmissingval` or a marker, is compared with the one that they have here.
