@@ -13,3 +13,6 @@ Where the shape here has no value, the first row stands for the rest, since a sc
 A changed function is a marker from Baton, and part of the column's digest on PostgreSQL. A conversion here that depends on the session is a doubt, since the zone that it had is not stored.
 
 **Test.** `tests/e2e/test_changed_sources.py`, and the generator's `add_column_otherwise`.
+
+The first fix read a table's first row wherever the shape had no value for old rows. That stopped a subscriber whose backfill had already arrived, which
+`test_a_backfill_from_before_a_swap_of_names_is_applied` showed. The row is now read only after a rewrite.

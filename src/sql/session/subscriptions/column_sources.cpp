@@ -201,14 +201,17 @@ void ColumnSources::require_same_numbers() const {
   }
 }
 
-// Where the shape keeps no value for old rows, they were written anew, all with the same one unless
-// it is volatile or was generated. So the first row stands for them.
+// Rows that lack the column have the shape's value, or NULL, whatever has been stored in them since.
+// If none can lack it, they were written anew, all with the same one unless it is volatile or was
+// generated. So the first row stands for them.
 void ColumnSources::add_values_of_old_rows(const catalog::Table& part, const std::string& column,
                                            std::set<std::string>& packed) {
   const catalog::ColumnPosition position = part.find_column(column).value();
   const catalog::Column& own = part.columns[position];
-  if (own.missing_value) {
-    packed.insert(*own.missing_value);
+  if (own.missing_value || own.added_in != 0) {
+    std::string null;
+    types::pack_value(types::Value::null(), null);
+    packed.insert(own.missing_value.value_or(null));
     return;
   }
   const txn::View view = session_.env().transaction.newest_view();
