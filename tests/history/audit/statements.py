@@ -43,7 +43,7 @@ CREATE = [
     "CREATE TABLE audit_orders (txn bigint PRIMARY KEY) PARTITION BY HASH (txn)",
     *(f"CREATE TABLE audit_orders_{n} PARTITION OF audit_orders "
       f"FOR VALUES WITH (MODULUS 3, REMAINDER {n})" for n in range(3)),
-    *(f"ALTER TABLE audit_{name} SET (row_order = insertion)" for name in ["queue", "orders_0"]),
+    *(f"ALTER TABLE audit_{name} SET (row_order = insertion)" for name in ["bulk", "orders_0"]),
     """CREATE TABLE audit_receipts (txn bigint PRIMARY KEY
                                     REFERENCES audit_orders DEFERRABLE INITIALLY DEFERRED)""",
     "CREATE TABLE audit_ballast (id int PRIMARY KEY, n int)",
@@ -240,6 +240,6 @@ def upkeep(chance: random.Random, turn: int) -> list[str]:
         [f"{drop}; CREATE INDEX {build}; DROP INDEX IF EXISTS audit_tag_{~turn % 2}"],
         [f"{alter} ALTER tag TYPE int", f"{alter} ALTER tag TYPE bigint"],
         [f"{alter} ALTER pad SET STORAGE {chance.choice(['MAIN', 'EXTERNAL'])}"],
-        [f"ALTER TABLE audit_{chance.choice(['queue', 'lanes'])} "
+        [f"ALTER TABLE audit_{chance.choice(['bulk', 'lanes'])} "
          f"SET (row_order = {chance.choice(['key', 'insertion'])})"],
         ["CHECKPOINT"]])
