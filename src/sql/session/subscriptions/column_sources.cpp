@@ -201,9 +201,9 @@ void ColumnSources::require_same_numbers() const {
   }
 }
 
-// Rows that lack the column have the shape's value, or NULL, whatever has been stored in them since.
-// If none can lack it, they were written anew, all with the same one unless it is volatile or was
-// generated. So the first row stands for them.
+// Rows that lack the column have the shape's value, or NULL, whatever has been stored in them
+// since. If none can lack it, they were written anew, all with the same one unless it is volatile
+// or was generated. So the first row stands for them.
 void ColumnSources::add_values_of_old_rows(const catalog::Table& part, const std::string& column,
                                            std::set<std::string>& packed) {
   const catalog::ColumnPosition position = part.find_column(column).value();
