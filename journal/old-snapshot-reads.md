@@ -102,3 +102,5 @@ replica's CPU in each of the eight snapshots, over a new snapshot's. The aim was
 
 The generations gain the first sum and `COPY`, and the cached columns the later sum. **A first scan misses the aim**, as the oldest snapshot's always has. A new snapshot sums a row in about 40 ns, and one step back
 takes about 280, of which decoding and copying are a fifth each. Only an old value that stays in the leaf could close that.
+
+**The writers' rate beside eight kept snapshots has not been timed**, nor was any snapshot kept for 30 minutes. A payment's log was 221 bytes with them, 205 before the generations, and 185 with none kept.
