@@ -62,6 +62,7 @@ The ranges of the interactive rates do not overlap, and those of the pipelined o
 
 `--size 10gb --seconds 40` ran three times each for 0.5.0 and `ba1d73e3`. After its first 2 s, the writes' p99 was 23, 21 and 19 ms before, and is now 286, 18 and 3,642 ms.
 The first of those lost 1.8 cores to the host. The last committed only 37,011 payments a second, and its cause is unknown. The longest stall rose from 158–198 ms to 249–322 ms.
+Three more of each, with `dba5cdf4`, gave 19, 16 and 81 ms before, and 1,355, 20 and 22 now, with stalls of 155–193 and 253–456 ms. The worst lost 1.4 cores.
 
 ## Making a round quick
 
