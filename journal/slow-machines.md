@@ -78,7 +78,7 @@ which the kernel counts. The second is ignored among nodes of one machine, or ev
 A quota that is too small on all three shows only on whoever leads. So a node says for ten minutes why it gave up, and its successor stays. If that lapsed, the lead would move every ten minutes for ever. If it never did, a successor that
 fell sick a day later would be stuck. So it lapses, unless the successor had the trouble in its first minute.
 
-"Slow from the start" was left alone on purpose above, for a primary at a distant site. That primary is now kept only by zones. Dropping the rule was not enough. For its first second a new primary is compared with times that its voters took to
+"Slow from the start" was left alone on purpose above, for a primary at a distant site. That primary is now kept only by zones, or by taking under 10 ms. The second was added when an older case showed that an operator could no longer keep the lead 5 ms away. Dropping the rule was not enough. For its first second a new primary is compared with times that its voters took to
 itself, which gave it a quick past, so a past now takes three seconds. And the simulation showed that with no past, any read counted as overload. Only a trial can tell then.
 
 With real faults (`bench/run_peak.py --cases lossy-link short-cpu --accounts 300000 --memory 256MB --rate 6000`, three runs in turn with dba5cdf4), a primary with 5% loss handed over after 4.6 to 4.7 s, and one with 15% of a core after 4.4 to 4.8 s.

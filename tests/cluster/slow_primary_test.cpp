@@ -157,6 +157,15 @@ TEST_F(SlowPrimary, HandsOverIfItWasSlowFromTheStartOfItsTerm) {
   }
 }
 
+TEST_F(SlowPrimary, StaysIfItWasAFewMillisecondsAwayFromTheStartOfItsTerm) {
+  Machine& heir = world.machines[1];
+  heir.link_delay = 3ms;
+  world.run_for(3s);
+  first->process->protocol.begin_switchover(heir.name);
+  epoch = successor(epoch);
+  expect_none_in(2min);
+}
+
 TEST_F(SlowPrimary, StaysIfItWasOverloadedFromTheStartOfItsTerm) {
   world.queueing = 50ms;
   world.replicas_traffic = world.traffic;

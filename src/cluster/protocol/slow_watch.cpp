@@ -13,6 +13,8 @@ constexpr int kSlowSeconds = 5;
 // Fewer prove nothing, since a new primary's voters begin by giving their time to each other and
 // it.
 constexpr int kSecondsOfQuickPast = 3;
+// One that has always taken less may just be at another site, where an operator has put the lead.
+constexpr Duration kMostForASite = 10ms;
 constexpr Duration kTrialLength = 300ms;  // Longer than TCP takes to send a lost beacon again.
 constexpr Duration kLongestToCalmDown = 400ms;
 // One may be passed by luck, as when a voter falters just then. So the pause starts short.
@@ -93,7 +95,7 @@ void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Vot
   // by its own too.
   const auto has_slowed = [&](Duration time) {
     return is_much_slower(time, voters.time) &&
-           (time / 2 > best_ || quick_seconds_ < kSecondsOfQuickPast);
+           (time / 2 > best_ || (quick_seconds_ < kSecondsOfQuickPast && time > kMostForASite));
   };
   if (sample && !has_slowed(*sample)) {
     slow_seconds_ = 0;
