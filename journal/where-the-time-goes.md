@@ -53,3 +53,50 @@ Three runs of 45 s each, in turn, on the same data. The second column also has [
 
 The side tree moved the limit from the disk to the cores of the page servers and replicas. The queue made payments quick, and reports worse:
 scans now waited long at the page servers, and the replicas' sessions queued for memory. The hosts took up to 1.2 cores in four of the six runs.
+
+## With tight leaves, and then quicker confirmations
+
+A is `129b9a6d`, which adds [tight leaves](tight-leaves.md), [runs on disk](runs-on-disk.md) and the parallel index build. B is `fb4e2346`, which adds to that
+[looser limits on loans, and costly sessions that wait to be admitted](disk-queue.md), [quicker confirmations](confirming-every-reply.md), smaller queues on page servers, and lenders' prefetching.
+
+A loaded the data, once, and the host took no cores meanwhile. The parts' spread and the kernel's share were not kept.
+
+| Phase | Took | Before | Cores: primary, replicas, page servers | Idle | How many waited on the primary, and for what |
+|---|---|---|---|---|---|
+| Loading `transfers` | 86 s | 82 s | 6.1, 1.8, 3.4 | 14.5 | A page's latch 1.0, the log's sync 0.7, saving a batch 0.7, the page servers' replay 0.6 |
+| Its index | 88 s | 178 s, on two cores | 4.3, 0.6, 1.4 | 25.4 | Loans 5.5 (3.0 ms each), temporary files 2.1 |
+| Loading `accounts` | 242 s | 264 s | 4.9, 1.6, 2.6 | 18.2 | The page servers' replay 2.6 (2.5 ms), a latch 1.0, saving a batch 0.9, the log's sync 0.9 |
+
+Six runs followed on that data, in the order below. The last had every check, and no run found a wrong answer. Bold figures miss their floor.
+Payments are offered at 40,000 a second, and none failed. The first run's waits were not kept.
+
+| | Floor | A, 45 s | B, 45 s | A, 45 s | B, 45 s | A, 45 s | B, 180 s |
+|---|---|---|---|---|---|---|---|
+| Cores that the host took | | 0.0 | 0.0 | 0.0 | 0.8 | 0.0 | 0.3 |
+| Commits a second | 40,000 | **39,924** | **39,882** | **39,945** | **39,900** | **39,933** | 40,026, 40,035, 40,000 by minute |
+| Typical, ms | | 3.7 | 3.1 | 3.4 | 6.1 | 3.5 | 3.7 |
+| The slowest 1% | 25 in each minute | **986** | **631** | **801** | **909** | **724** | **861**, 21.7, 19.4 |
+| The longest stall | | 498 | 403 | 507 | 517 | 473 | 494, 12, 16 |
+| Reports a second | 20,000 | 27,681 | 25,877 | 24,346 | **17,565** | **19,988** | **16,984** |
+| Their slowest 1%, ms | 500 | 272 | 279 | 246 | 280 | 291 | 342 |
+| Replicas' mean reports, half / 90% / last, ms | | | 62 / 104 / 113 | 70 / 112 / 112 | 95 / 138 / 149 | 91 / 130 / 138 | 103 / 216 / 226 |
+| Lag, slowest 1%, ms | 50 | 15 | 14 | 14 | 13 | 13 | 12 |
+| Dump, MB/s | 500 | 531 | 542 | 542 | 516 | 523 | **490** |
+| Its workers, half / 90% / last, s | | | | | | | 181 / 194 / 194 |
+| The disk's load | At most 0.6 | 0.29 | 0.30 | 0.34 | 0.32 | 0.37 | 0.28 |
+| Primary: computing + kernel, of 8 cores | | 5.9 | 4.0 + 1.7 | 4.1 + 1.7 | 4.2 + 1.6 | 4.1 + 1.7 | 4.4 + 1.8 |
+| Waiting for a worker, the log, a lookup's loan | | | 68, 60, 38 | 84, 66, 42 | 169, 123, 52 | 80, 67, 49 | 93, 81, 44 |
+| Replicas, of 12 | | 12.0 | 8.9 + 3.1 | 9.1 + 2.8 | 8.9 + 2.9 | 9.0 + 2.8 | 9.0 + 2.9 |
+| Waiting for admission, a worker, a lookup's loan | | | 1,038, 843, 592 | 1,015, 863, 668 | 1,061, 857, 559 | 1,008, 829, 962 | 1,053, 841, 646 |
+| Page servers, of 5 | | 3.9 | 2.2 + 1.4 | 2.6 + 1.6 | 2.4 + 1.6 | 2.7 + 1.6 | 2.5 + 1.2 |
+| Waiting for a core, a lookup's turn, the disk | | | 5, 72, 3 | 10, 4, 7 | 9, 6, 10 | 16, 18, 17 | 6, 17, 6 |
+
+In B's first run, 117 more waited at the page servers for replay, 64 ms each. We do not know why. Memory is no longer among the replicas' six largest waits.
+B's page servers used less CPU than A's, 3.6 to 3.9 cores against 3.9 to 4.4, but two of its runs also served fewer reports. These runs show no gain from B in reports:
+the rate fell from run to run on both builds, and the host took cores only from B.
+
+The full run misses three floors. Payments miss only in the first minute, which holds a stall of 494 ms, where the later minutes' longest is 16.
+We guess that it is still pgbench preparing its statements, and that the backlog drains slowly: without the first two seconds, that minute's slowest 1% is still 671 ms.
+What stands in the way of reports, and probably of the dump, is the replicas' CPU. They used 11.8 to 12.0 of their 12 cores in every run, while the page servers and the disk had room.
+Their CPU for each report, with replay and the dump counted in, rose from 0.43 ms in the first run to 0.70 in the last, and the slowest replica's mean report took twice the middle one's.
+Neither cause was measured. We guess that the rows which payments add and change make reports dearer, and that the slowest replicas are those that serve the dump.
