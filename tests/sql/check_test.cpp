@@ -192,6 +192,8 @@ TEST_F(Check, ADamagedLargeValueFailsOnlyTheQueriesThatUseItsBytes) {
 }
 
 TEST_F(Check, MatchesSideEntriesToTheirRows) {
+  // Or they would be moved in the background, and meanwhile an entry may lack a row.
+  EXPECT_EQ(ask(node, "UPDATE t SET note = 'short' WHERE id NOT IN (2, 3)"), "");
   EXPECT_EQ(
       ask(node, R"(DROP INDEX t_note; ALTER TABLE t DROP code, ALTER note SET STORAGE EXTERNAL;
                          UPDATE t SET note = note || '.' WHERE id IN (2, 3))"),
