@@ -64,7 +64,9 @@ def test_only_changed_pages_are_stored_whichever_node_gives_them(cluster, vault,
 @pytest.mark.long
 def test_pages_with_few_changes_are_stored_as_those_alone(start_cluster, vault, restore):
     cluster = start_cluster(memory="64MB")
-    cluster.psql(f"{filler(60_000)}; ALTER TABLE filler ADD n serial, ADD paid int DEFAULT 0")
+    # MAIN keeps the rows wide. A move of their values in the background would change every page.
+    cluster.psql(f"{filler(60_000)}; ALTER TABLE filler ALTER noise SET STORAGE MAIN, "
+                 "ADD n serial, ADD paid int DEFAULT 0")
     cluster.wait_for_replicas()
     wait_until(lambda: size(take(vault, cluster, "--node=node1")[1]) < 1e6, "cleanup is done")
     for number, node in enumerate([1, 2, 1, 2]):
