@@ -83,8 +83,11 @@ Rows count only from the partition's first description. Otherwise, moving rows t
 Comparing values in the first copy would miss an empty table, and `copy_data = false`. So the publisher's expression is bound over the table here, and both are printed with their casts.
 Two ways to write the same formula give a doubt, which a comparison lifts.
 
-The bodies of the functions that they call are not compared, and `tests/known_issues/test_subscribers.py` shows the difference. A new column's marker would have to carry them too.
-It also shows a nested function that is replaced on PostgreSQL, whose `pg_depend` knows nothing of the calls in a quoted body. A Baton publisher stops the table for that.
+The functions that they call are compared by a digest of their tokens, since PostgreSQL's `pg_depend` knows nothing of the calls in a quoted body. One function makes it from either side's texts.
+It rides in a comment after the expression, so a new column's marker needed no new field.
+
+A body that is replaced on PostgreSQL and put back between two looks leaves the same row as one that is replaced by itself, which every rerun of a migration does. That is not noticed.
+Nor are values that an earlier body left in the publisher's rows before the table joined. A scan of the table there could find those, and was not built.
 
 ## A new column's old rows
 

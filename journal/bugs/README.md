@@ -166,6 +166,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A far-behind replica was copied over though it had another history](far-behind-replica-was-copied-over.md)
 - [A filter brought back rows that EXCEPT had removed](filter-goes-below-except.md)
 - [A finished portal repeated its row count](finished-portal-repeats-count.md)
+- [A first copy brought back a row that was deleted here](first-copy-brought-back-a-deleted-row.md)
 - [A flipped bit in the last write dropped acknowledged commits](flipped-bit-in-last-write.md)
 - [A folder that was set aside moved the slot of a stopped subscription](given-up-folder-consumes-the-publishers-slot.md)
 - [A folder that was set aside ran the cluster's subscription](given-up-folder-takes-the-subscription.md)
@@ -190,6 +191,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A function's cursor outlived a REVOKE](functions-cursor-outlives-a-revoke.md)
 - [A function's result lost its new columns](result-loses-its-new-columns.md)
 - [A function's row lost its type](row-of-a-function-loses-its-type.md)
+- [A generated column called other code on the subscriber](formula-called-other-code.md)
 - [A GIN index hid the row to update](gin-index-hides-the-row.md)
 - [A GIN index made the upgrade end the node](gin-index-makes-a-waiting-upgrade-kill-the-node-for-good.md)
 - [A grant could name a closed schema's function](grant-names-a-closed-schemas-function.md)

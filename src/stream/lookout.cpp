@@ -104,7 +104,7 @@ bool Lookout::has_changed() {
           digest_of("pg_class WHERE oid >= 16384 AND relpersistence <> 't'"),
           digest_of(fmt::format("pg_attribute WHERE attnum > 0 AND attrelid = ANY ('{{{}}}')",
                                 absl::StrJoin(relations_.empty() ? tables_ : relations_, ","))),
-          digest_of("pg_proc WHERE oid >= 16384 AND provolatile = 'i'"), digest_of("pg_namespace"),
+          digest_of("pg_proc WHERE oid >= 16384"), digest_of("pg_namespace"),
           digest_of("pg_inherits"), digest_of("pg_enum"), digest_of("pg_publication"),
           digest_of("pg_publication_rel"), digest_of("pg_publication_namespace")),
       10);

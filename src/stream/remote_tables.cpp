@@ -171,6 +171,20 @@ std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& t
   return types;
 }
 
+std::vector<catalog::FunctionText> read_functions(Publisher& publisher) {
+  std::vector<catalog::FunctionText> functions;
+  for (const Publisher::Row& row : publisher.query(
+           R"(SELECT proname, pg_get_function_arguments(oid), pg_get_function_result(oid),
+                     concat(prosrc, pg_get_function_sqlbody(oid)), proisstrict,
+                     array_to_string(proconfig, ' ')
+              FROM pg_proc WHERE oid >= 16384 AND prokind = 'f' AND oid NOT IN (
+                SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'e'))",
+           6)) {
+    functions.push_back({row[0], row[1], row[2], row[3], row[4] == "t", row[5]});
+  }
+  return functions;
+}
+
 // Baton's pg_attribute shows a generated key to a subscriber as a plain column.
 Formulas read_formulas(Publisher& publisher, std::span<const std::string> tables) {
   Formulas formulas;
@@ -184,6 +198,12 @@ Formulas read_formulas(Publisher& publisher, std::span<const std::string> tables
                        listed_as(tables, types::quote_literal)),
            4)) {
     formulas[{row[0], row[1], row[2]}] = row[3];
+  }
+  if (!formulas.empty()) {
+    const std::vector<catalog::FunctionText> functions = read_functions(publisher);
+    for (auto& [column, sql] : formulas) {
+      sql = catalog::with_digest_of_calls(std::move(sql), functions);
+    }
   }
   return formulas;
 }

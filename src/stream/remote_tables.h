@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "catalog/call_digest.h"
 #include "stream/progress.h"
 #include "stream/publisher.h"
 
@@ -37,7 +38,11 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
 std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& table,
                                             absl::FunctionRef<bool(const std::string&)> wanted);
 
-// The expressions of generated columns, by schema, table and column.
+// The publisher's functions, except those of extensions.
+std::vector<catalog::FunctionText> read_functions(Publisher& publisher);
+
+// The expressions of generated columns, by schema, table and column, as
+// catalog::with_digest_of_calls() gives them.
 using Formulas = std::map<std::tuple<std::string, std::string, std::string>, std::string>;
 // Of the tables with those names, in any schema.
 Formulas read_formulas(Publisher& publisher, std::span<const std::string> tables);

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "stream/remote_slot.h"
+#include "stream/remote_tables.h"
 #include "types/io.h"
 
 namespace baton::stream {
@@ -13,13 +14,16 @@ namespace {
 
 using catalog::Oid;
 
-constexpr const char* kFormulaDigest = R"((
-    SELECT concat(CASE attgenerated WHEN 'v' THEN md5(adbin::text) END, (
-      SELECT md5(string_agg(concat(prosrc, prosqlbody::text), ' ' ORDER BY p.oid))
-      FROM pg_depend JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid
-      WHERE (classid, objid, objsubid) IN (('pg_attrdef'::regclass, d.oid, 0),
-                                           ('pg_class'::regclass, adrelid, adnum))))
-    FROM pg_attrdef d WHERE attgenerated <> '' AND adrelid = attrelid AND adnum = attnum))";
+constexpr const char* kVirtualDigest = R"((
+    SELECT md5(adbin::text) FROM pg_attrdef
+    WHERE attgenerated = 'v' AND adrelid = attrelid AND adnum = attnum))";
+// Printing the expression itself would lock the table.
+constexpr const char* kCalledByFormula = R"((
+    SELECT string_agg(quote_ident(proname) || '()', ' ')
+    FROM pg_attrdef d, pg_depend JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid
+    WHERE attgenerated <> '' AND adrelid = attrelid AND adnum = attnum
+      AND (classid, objid, objsubid) IN (('pg_attrdef'::regclass, d.oid, 0),
+                                         ('pg_class'::regclass, adrelid, adnum))))";
 
 Oid parse_oid(const std::string& text) { return static_cast<Oid>(parse_count(text)); }
 
@@ -274,6 +278,16 @@ class LookReader {
                                                     : innermost(found->second.inner);
   }
 
+  std::string digest_of(const std::string& calls) {
+    if (calls.empty()) {
+      return {};
+    }
+    if (!functions_) {
+      functions_ = read_functions(publisher_);
+    }
+    return catalog::digest_of_calls(calls, *functions_);
+  }
+
   // Also those of the composite types in them.
   void read_columns(const std::set<Oid>& relations) {
     look_.relations.insert(relations.begin(), relations.end());
@@ -281,16 +295,18 @@ class LookReader {
     for (const Publisher::Row& row : publisher_.query(
              fmt::format(
                  "SELECT attrelid, attnum, CASE WHEN attisdropped THEN 0::oid ELSE atttypid END, "
-                 "attname, attgenerated, {}, {}, {} FROM pg_attribute a WHERE attnum > 0 AND "
+                 "attname, attgenerated, {}, {}, {}, {} FROM pg_attribute a WHERE attnum > 0 AND "
                  "attrelid = {} ORDER BY attnum",
                  stamp_of("a"), in_postgresql("'=' || array_to_string(attmissingval, '')"),
-                 in_postgresql(kFormulaDigest), oid_array(relations)),
-             8)) {
+                 in_postgresql(kVirtualDigest), in_postgresql(kCalledByFormula),
+                 oid_array(relations)),
+             9)) {
       const ColumnRow& added = columns_[parse_oid(row[0])].emplace_back(
           ColumnRow{static_cast<std::uint16_t>(parse_count(row[1])),
                     parse_oid(row[2]),
                     {row[3], !row[4].empty(), true, parse_stamp(row[5]),
-                     row[6].empty() ? std::nullopt : std::optional(row[6].substr(1)), row[7]}});
+                     row[6].empty() ? std::nullopt : std::optional(row[6].substr(1)),
+                     row[7] + digest_of(row[8])}});
       if (const TypeRow* type = innermost(added.type); type != nullptr &&
                                                        type->relation != catalog::kNoOid &&
                                                        !look_.relations.contains(type->relation)) {
@@ -358,6 +374,7 @@ class LookReader {
   std::map<Oid, std::set<std::string>> listed_columns_;
   std::map<Oid, TypeRow> types_;
   std::map<Oid, std::vector<ColumnRow>> columns_;
+  std::optional<std::vector<catalog::FunctionText>> functions_;  // Read when first needed.
 };
 
 // ATTACH PARTITION writes every column's row anew. In a table that was made as a partition, they

@@ -62,7 +62,7 @@ struct TableLook {
     Stamp stamp;
     std::optional<std::string> in_old_rows;  // The default with which it was added.
     std::string formula;  // A digest of its expression if it is virtual, and of the functions that
-                          // that names.
+                          // that may call.
   };
   using Columns = std::map<std::uint16_t, Column>;  // By number, without dropped ones.
   struct Label {

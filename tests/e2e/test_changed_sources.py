@@ -172,6 +172,45 @@ def test_a_new_body_for_a_formulas_function_stops_it(standalone, source):
     assert standalone.rows("TABLE u") == [(1, 2)]
 
 
+FUNCTION = ("CREATE OR REPLACE FUNCTION {}(int) RETURNS int IMMUTABLE LANGUAGE sql "
+            "AS $$SELECT {}$$;").format
+NESTED = FUNCTION("g", "$1 * 2") + FUNCTION("f", "public.g($1)")
+CALLING = "n int GENERATED ALWAYS AS (f(id)) STORED"
+
+
+@pytest.mark.parametrize("options", ["copy_data", "copy_data = false"])
+@pytest.mark.parametrize("here, stops", [
+    (FUNCTION("f", "$1 * 3"), True), (FUNCTION("g", "$1 * 3"), True),
+    ("ALTER FUNCTION g STRICT", True),
+    (FUNCTION("g", "/* twice */ $1*2;") + FUNCTION("f", "PUBLIC.G( $1 )") + FUNCTION("id", "1"),
+     False)], ids=["body", "nested body", "strict", "spelling"])
+def test_functions_that_differ_from_the_start_stop_it(standalone, source, here, stops, options):
+    source.psql(f"{NESTED} CREATE TABLE u (id int, {CALLING}); ALTER PUBLICATION p ADD TABLE u")
+    standalone.psql(f"{NESTED} {here}; CREATE TABLE u (id int, {CALLING})")
+    standalone.psql(f"{REFRESH} WITH ({options})")
+    assert ("functions that are defined otherwise" in (stop_of(standalone, source) or "")) == stops
+
+
+@pytest.mark.parametrize("factor", [2, 3])
+def test_a_new_column_must_call_the_same_functions(standalone, start_cluster, factor):
+    follow_root(standalone, source := start_cluster(replicas=0))
+    add = "ALTER TABLE t ADD c int GENERATED ALWAYS AS (f(id)) STORED"
+    standalone.psql(NESTED + FUNCTION("g", f"$1 * {factor}") + add)
+    source.psql(NESTED + add)
+    assert (stop_of(standalone, source) is None) == (factor == 2)
+
+
+def test_a_new_body_for_a_nested_function_stops_it(standalone, source):
+    for side in standalone, source:
+        side.psql(f"{NESTED} CREATE TABLE u (id int, {CALLING})")
+    source.psql("ALTER PUBLICATION p ADD TABLE u")
+    standalone.psql(REFRESH)
+    assert stop_of(standalone, source) is None
+    source.psql(FUNCTION("g", "$1 * 3") + "INSERT INTO u VALUES (1)")
+    assert 'column "n" has another expression' in (stop_of(standalone, source) or "")
+    assert standalone.rows("TABLE u") == []
+
+
 @pytest.mark.parametrize("zone, is_equal", [("UTC", True), ("America/New_York", False)])
 def test_a_conversion_by_the_time_zone_here_is_compared(standalone, source, zone, is_equal):
     for side in standalone, source:

@@ -88,6 +88,47 @@ def test_a_row_that_was_deleted_here_does_not_come_back(standalone, start_cluste
     assert standalone.rows(IDS) == other.rows(IDS) == [([1],)]
 
 
+def follow_one_way(here, there):
+    for server in here, there:
+        server.psql(TABLE + PUBLISH)
+    subscribe(there, here, "origin = none, copy_data = false")
+    here.psql("INSERT INTO t VALUES (1)")
+    catch_up(there, here)
+
+
+@pytest.mark.parametrize("is_delivered", [True, False])
+@pytest.mark.parametrize("removal", ["DELETE FROM t", "TRUNCATE t", "UPDATE t SET id = 2"])
+def test_a_first_copy_brings_back_no_removed_key(standalone, start_cluster, removal, is_delivered):
+    follow_one_way(standalone, other := start_cluster(replicas=0))
+    if not is_delivered:
+        other.psql("ALTER SUBSCRIPTION s DISABLE")
+    standalone.psql(removal)
+    if is_delivered:
+        standalone.psql("DELETE FROM t")
+        (end,), = standalone.rows("SELECT pg_logical_emit_message(true, 'end', '')::text")
+        passed = f"SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{end}'"
+        wait_until(lambda: standalone.rows(passed), "it is confirmed")
+    subscribe(standalone, other, "origin = none")
+    if not is_delivered:
+        assert "rows from here" in await_error(standalone, "55000")[1]
+        other.psql("ALTER SUBSCRIPTION s ENABLE")
+        standalone.psql(f"{REFRESH} WITH (copy_again = 't')")
+    catch_up(standalone, other)
+    catch_up(other, standalone)
+    assert standalone.rows(IDS) == other.rows(IDS)
+
+
+def test_a_first_copy_brings_back_no_row_that_goes_meanwhile(standalone, start_cluster):
+    follow_one_way(standalone, other := start_cluster(replicas=0))
+    with standalone.connect() as session:
+        session.execute("BEGIN; DELETE FROM t")
+        subscribe(standalone, other, "origin = none")
+        waiting = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+        wait_until(lambda: standalone.rows(waiting), "the copy has reached the row")
+        session.execute("COMMIT")
+    assert "rows from here" in await_error(standalone, "55000")[1]
+
+
 def assert_refused(subscriber, code, name="s"):
     before = subscriber.rows("TABLE t ORDER BY id")
     with pytest.raises(psycopg.Error) as refusal:

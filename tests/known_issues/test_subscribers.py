@@ -18,8 +18,6 @@ LABELLED = "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, n e
 AS_ROOT = "TABLE t WITH (publish_via_partition_root)"
 ROW = "INSERT INTO t VALUES (1, 1);"
 DISABLE, ENABLE = "ALTER SUBSCRIPTION s DISABLE;", "ALTER SUBSCRIPTION s ENABLE;"
-GENERATED = "CREATE TABLE t (id int PRIMARY KEY, n int GENERATED ALWAYS AS (f(id)) STORED);"
-FUNCTION = "CREATE OR REPLACE FUNCTION {}(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {}';"
 
 
 class Pair:
@@ -53,12 +51,6 @@ class Pair:
         with bug():
             assert follows
 
-    def should_be_equal_or_stop(self):
-        follows = self.follows()
-        ours, theirs = (side.rows("TABLE t ORDER BY id") for side in (self.here, self.there))
-        with bug():
-            assert ours == theirs or not follows
-
 
 @pytest.fixture
 def pair(standalone, start_postgres):
@@ -68,46 +60,6 @@ def pair(standalone, start_postgres):
 @pytest.fixture
 def batons(standalone, start_cluster):
     return Pair(standalone, start_cluster(replicas=0))
-
-
-@known_issue("Where two sides follow each other, a table's first copy brings back a row that was "
-             "deleted here, if that delete has yet to be delivered, and nothing stops")
-def test_a_first_copy_brings_back_no_deleted_row(batons):
-    back = Pair(batons.there, batons.here)
-    batons.both(TABLE + "CREATE PUBLICATION p FOR TABLE t")
-    subscribe(batons.there, batons.here, "origin = none, copy_data = false")
-    batons.here.psql(ROW)
-    assert back.follows()
-    batons.there.psql(DISABLE)
-    batons.here.psql("DELETE FROM t")
-    subscribe(batons.here, batons.there, "origin = none")
-    batons.follows()
-    batons.there.psql(ENABLE)
-    assert back.follows()
-    batons.should_be_equal_or_stop()
-
-
-@known_issue("A generated column differs, and nothing stops, if its function has another body on "
-             "the subscriber from the start")
-@pytest.mark.parametrize("kind", ["pair", "batons"])
-def test_another_body_from_the_start_is_noticed(request, kind):
-    sides = request.getfixturevalue(kind)
-    sides.here.psql(FUNCTION.format("f", "$1 * 2") + GENERATED)
-    sides.there.psql(FUNCTION.format("f", "$1 * 3") + GENERATED)
-    sides.there.psql("CREATE PUBLICATION p FOR TABLE t")
-    subscribe(sides.here, sides.there)
-    sides.follows()
-    sides.there.psql("INSERT INTO t VALUES (1)")
-    sides.should_be_equal_or_stop()
-
-
-@known_issue("A generated column differs, and nothing stops, after a function that it reaches only "
-             "through another is replaced on PostgreSQL")
-def test_a_new_body_for_a_nested_function_is_noticed(pair):
-    pair.both(FUNCTION.format("g", "$1 * 2") + FUNCTION.format("f", "public.g($1)") + GENERATED)
-    pair.follow()
-    pair.there.psql(FUNCTION.format("g", "$1 * 3") + "INSERT INTO t VALUES (1)")
-    pair.should_be_equal_or_stop()
 
 
 @known_issue("A subscription to Baton stops after an empty partition that only the subscriber has "

@@ -1,11 +1,15 @@
 #include "sql/ddl/source_changes.h"
 
+#include <absl/strings/str_join.h>
+
+#include "catalog/call_digest.h"
 #include "catalog/change_format.h"
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "catalog/routine_reach.h"
 #include "catalog/source_change.h"
 #include "sql/bind/shown_expression.h"
+#include "sql/bind/shown_signature.h"
 #include "sql/ddl/table_data.h"
 #include "types/io.h"
 #include "types/likeness.h"
@@ -92,6 +96,20 @@ void log_detached(Edit& edit, Oid partition) {
                  SourceChange::Kind::kNoRowsDetached);
 }
 
+std::string published_formula(const catalog::Catalog& catalog, const Table& table,
+                              const catalog::Column& column) {
+  std::vector<catalog::FunctionText> functions;
+  for (const catalog::Routine& each : catalog.routines()) {
+    if (each.extension == catalog::kNoOid && !each.is_procedure && !each.aggregation) {
+      functions.push_back({each.name, routine_arguments(each, false, catalog, {}),
+                           routine_result(each, catalog, {}), each.body, each.strict,
+                           absl::StrJoin(each.settings, " ")});
+    }
+  }
+  return catalog::with_digest_of_calls(show_expression(column.generated_sql, &table, catalog, {}),
+                                       functions);
+}
+
 void log_added_column(Edit& edit, const Table& table, const catalog::Column& column,
                       types::Value in_old_rows) {
   constexpr std::size_t kLongestValue = 64 << 10;
@@ -99,7 +117,7 @@ void log_added_column(Edit& edit, const Table& table, const catalog::Column& col
   SourceChange change{.kind = SourceChange::Kind::kColumnAdded, .object = column.name};
   if (column.is_generated()) {
     change.old_label = SourceChange::kAsFormula;
-    change.new_label = show_expression(column.generated_sql, &table, *newest, {});
+    change.new_label = published_formula(*newest, table, column);
     change.new_label.resize(std::min(change.new_label.size(), kLongestValue));  // So it differs.
   } else if (!in_old_rows.is_null()) {
     const std::string text = types::to_text(in_old_rows, column.type.id,

@@ -14,6 +14,10 @@ void log_attached(Edit& edit, Oid partition);
 void log_truncated(Edit& edit, Oid partition);
 void log_detached(Edit& edit, Oid partition);
 
+// A generated column's expression as a subscriber compares it, with catalog::digest_of_calls().
+std::string published_formula(const catalog::Catalog& catalog, const Table& table,
+                              const catalog::Column& column);
+
 // Call once it is saved. `in_old_rows` is what all of those have got, unless it is generated.
 void log_added_column(Edit& edit, const Table& table, const catalog::Column& column,
                       types::Value in_old_rows);

@@ -6,21 +6,13 @@
 #include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
 #include "sql/bind/shown_expression.h"
+#include "sql/bind/shown_signature.h"
 #include "sql/system/definitions.h"
 #include "types/io.h"
 #include "types/search_path.h"
 
 namespace baton::sql::system {
 namespace {
-
-using catalog::RoutineParameter;
-using Mode = RoutineParameter::Mode;
-
-std::string named_type(const RoutineParameter& parameter, const catalog::Catalog& catalog,
-                       catalog::SearchPath path) {
-  return (parameter.name.empty() ? "" : types::quote_identifier(parameter.name) + " ") +
-         type_display_name(parameter.type, catalog, path);
-}
 
 std::string name_with_schema(catalog::Oid schema, const std::string& name,
                              const catalog::Catalog& catalog) {
@@ -68,41 +60,6 @@ int trigger_type(const catalog::Trigger& trigger) {
   return (trigger.for_each_row ? 1 : 0) | (trigger.before ? 2 : 0) |
          bit(catalog::kInsertChange, 4) | bit(catalog::kDeleteChange, 8) |
          bit(catalog::kUpdateChange, 16) | bit(catalog::kTruncateChange, 32);
-}
-
-std::string routine_arguments(const catalog::Routine& routine, bool for_identity,
-                              const catalog::Catalog& catalog, catalog::SearchPath path) {
-  std::vector<std::string> list;
-  for (const RoutineParameter& parameter : routine.parameters) {
-    if (parameter.mode == Mode::kTable) {
-      continue;
-    }
-    list.push_back((parameter.mode == Mode::kOut        ? "OUT "
-                    : parameter.mode == Mode::kInOut    ? "INOUT "
-                    : parameter.mode == Mode::kVariadic ? "VARIADIC "
-                    : routine.is_procedure              ? "IN "
-                                                        : "") +
-                   named_type(parameter, catalog, path));
-    if (!for_identity && !parameter.default_sql.empty()) {
-      list.back() +=
-          " DEFAULT " + show_expression(with_literals_type(parameter.default_sql, parameter.type),
-                                        nullptr, catalog, path);
-    }
-  }
-  return fmt::to_string(fmt::join(list, ", "));
-}
-
-std::string routine_result(const catalog::Routine& routine, const catalog::Catalog& catalog,
-                           catalog::SearchPath path) {
-  std::vector<std::string> columns;
-  for (const RoutineParameter& parameter : routine.parameters) {
-    if (parameter.mode == Mode::kTable) {
-      columns.push_back(named_type(parameter, catalog, path));
-    }
-  }
-  return !columns.empty() ? fmt::format("TABLE({})", fmt::join(columns, ", "))
-                          : (routine.returns_set ? "SETOF " : "") +
-                                type_display_name(routine.result, catalog, path);
 }
 
 std::string routine_definition(const catalog::Routine& routine, const catalog::Catalog& catalog,

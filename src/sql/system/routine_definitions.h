@@ -10,11 +10,6 @@ namespace baton::sql::system {
 // The bits of pg_trigger.tgtype.
 int trigger_type(const catalog::Trigger& trigger);
 
-// `for_identity` leaves out the defaults.
-std::string routine_arguments(const catalog::Routine& routine, bool for_identity,
-                              const catalog::Catalog& catalog, catalog::SearchPath path);
-std::string routine_result(const catalog::Routine& routine, const catalog::Catalog& catalog,
-                           catalog::SearchPath path);
 std::string routine_definition(const catalog::Routine& routine, const catalog::Catalog& catalog,
                                catalog::SearchPath path);
 std::string trigger_definition(const catalog::Table& table, const catalog::Trigger& trigger,

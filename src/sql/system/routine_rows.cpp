@@ -7,6 +7,7 @@
 #include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
+#include "sql/bind/shown_signature.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/functions.h"
 #include "sql/system/routine_definitions.h"

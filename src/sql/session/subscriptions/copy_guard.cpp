@@ -112,12 +112,11 @@ void await_own_rows_delivered(Environment& env, const catalog::Subscription& sub
   }
 }
 
-std::set<Oid> take_snapshot_for_copy(Environment& env, const catalog::Subscription& subscription,
-                                     const stream::TableSources& tables,
-                                     absl::FunctionRef<void()> take_snapshot) {
+OwnRowsGuard::OwnRowsGuard(Environment& env, const catalog::Subscription& subscription,
+                           const stream::TableSources& tables,
+                           absl::FunctionRef<void()> take_snapshot) {
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   const auto is_published = [](const catalog::Table* each) { return !each->listings.empty(); };
-  std::set<Oid> exposed;
   std::vector<const catalog::Table*> held;
   for (const auto& [oid, source] : tables) {
     const catalog::Table* table = newest->find_table(oid);
@@ -129,10 +128,16 @@ std::set<Oid> take_snapshot_for_copy(Environment& env, const catalog::Subscripti
     const bool was_emptied = source.basis == stream::TableSource::Basis::kKnown;
     if (was_emptied) {
       std::ranges::copy(catalog::family_of(*newest, *table), std::back_inserter(held));
+    } else {
+      std::ranges::transform(relatives_of(*newest, *table), std::back_inserter(watched_[oid]),
+                             &catalog::Table::oid);
     }
     if (was_emptied || table->primary_key() == nullptr) {
-      exposed.insert(oid);
+      exposed_.insert(oid);
     }
+  }
+  if (!watched_.empty()) {
+    removals_.emplace(env.engine.store);
   }
   if (!held.empty()) {
     await_own_rows_delivered(env, subscription);  // So a consumer that is away holds up no writer.
@@ -142,8 +147,24 @@ std::set<Oid> take_snapshot_for_copy(Environment& env, const catalog::Subscripti
     await_own_rows_delivered(env, subscription);
   }
   take_snapshot();
-  std::erase_if(exposed, [&](Oid table) { return !has_rows_from(env, table, {table}); });
-  return exposed;
+  std::erase_if(exposed_, [&](Oid table) { return !has_rows_from(env, table, {table}); });
+  // What is written to an empty table from here on is not in the snapshot.
+  std::erase_if(watched_, [&](const auto& each) {
+    const bool is_empty = !has_rows_from(env, each.first, {each.first});
+    if (is_empty && may_have_come_back(each.first)) {
+      exposed_.insert(each.first);
+    }
+    return is_empty;
+  });
+  if (watched_.empty()) {
+    removals_.reset();
+  }
+}
+
+bool OwnRowsGuard::may_have_come_back(Oid table) {
+  const auto found = watched_.find(table);
+  return exposed_.contains(table) ||
+         (removals_ && found != watched_.end() && removals_->include_any(found->second));
 }
 
 }  // namespace baton::sql::subscriptions

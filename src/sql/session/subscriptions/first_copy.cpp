@@ -102,7 +102,7 @@ void load_rows(SubscriberSession& session, const TableCopy& copy, stream::Publis
 }
 
 void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
-                      const stream::SnapshotSlot& slot, TableCopy& table,
+                      const stream::SnapshotSlot& slot, OwnRowsGuard& guard, TableCopy& table,
                       const std::string& range) {
   const std::string work =
       fmt::format("the first copy of \"{}.{}\"", table.remote.schema, table.remote.name);
@@ -124,6 +124,9 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
     session.commit([] {});
   }
   if (--table.ranges_left == 0) {
+    if (guard.may_have_come_back(table.oid)) {
+      table.doubt = "its copy may have brought back rows from here";
+    }
     session.commit([&] {
       stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
                                 slot.position);
@@ -155,7 +158,7 @@ void keep_witness(SubscriberSession& session, stream::Publisher& publisher, Lsn 
 }
 
 std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publisher publisher,
-                                        const stream::SnapshotSlot& slot,
+                                        const stream::SnapshotSlot& slot, OwnRowsGuard& guard,
                                         std::map<Oid, TableCopy>& tables) {
   keep_witness(session, publisher, slot.position);
   const catalog::CatalogPtr catalog = session.env().catalogs.newest_catalog();
@@ -180,9 +183,7 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     });
     const stream::TableSource source =
         table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown);
-    if (table.doubt.empty()) {
-      table.doubt = formulas.find_doubt(own, source);
-    }
+    table.doubt = formulas.find_doubt(own, source);
     table.origin = origin_at(look, *catalog, own, source);
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
@@ -192,9 +193,10 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     }
     table.ranges_left = ranges.size();
     for (const std::string& range : ranges) {
-      jobs.emplace_back([&slot, &table, range](SubscriberSession& own, stream::Publisher& source) {
-        copy_table_range(own, source, slot, table, range);
-      });
+      jobs.emplace_back(
+          [&slot, &guard, &table, range](SubscriberSession& own, stream::Publisher& source) {
+            copy_table_range(own, source, slot, guard, table, range);
+          });
     }
   }
   return jobs;
@@ -275,16 +277,13 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
   std::erase_if(awaited, [&](const auto& each) { return !tables.contains(each.first); });
   stream::SnapshotSlot slot;
   session.begin();
-  for (const Oid table :
-       take_snapshot_for_copy(session.env(), session.subscription(), awaited,
-                              [&] { slot = stream::create_snapshot_slot(publisher); })) {
-    tables.at(table).doubt = "its copy may have brought back rows from here";
-  }
+  OwnRowsGuard guard(session.env(), session.subscription(), awaited,
+                     [&] { slot = stream::create_snapshot_slot(publisher); });
   session.commit([] {});
   session.change_progress([&](stream::Progress& progress) { timeline.update(progress); });
   try {
     const std::vector<ReadingJob> jobs =
-        plan_first_copy(session, stream::Publisher(route), slot, tables);
+        plan_first_copy(session, stream::Publisher(route), slot, guard, tables);
     session.update_status([](Status& status) {
       if (status.error && may_pass_by_itself(*status.error)) {
         status.error.reset();

@@ -2,13 +2,17 @@
 
 #include "catalog/misfit_index.h"
 #include "sql/bind/shown_expression.h"
+#include "sql/ddl/source_changes.h"
 
 namespace baton::sql::subscriptions {
 
 bool is_same_formula(const std::string& theirs, const catalog::Column& column,
                      const catalog::Table& table, const catalog::Catalog& catalog) try {
-  return is_same_expression(with_literals_type(theirs, column.type),
-                            with_literals_type(column.generated_sql, column.type), table, catalog);
+  const auto [sql, digest] = catalog::split_digest(theirs);
+  return is_same_expression(with_literals_type(sql, column.type),
+                            with_literals_type(column.generated_sql, column.type), table,
+                            catalog) &&
+         catalog::split_digest(ddl::published_formula(catalog, table, column)).digest == digest;
 } catch (const SqlError& error) {
   if (!catalog::is_about_data(error)) {
     throw;
@@ -17,7 +21,9 @@ bool is_same_formula(const std::string& theirs, const catalog::Column& column,
 }
 
 std::string generated_otherwise(const std::string& column, const std::string& theirs) {
-  return fmt::format(R"(column "{}" is generated as {} there, and not so here)", column, theirs);
+  const auto [sql, digest] = catalog::split_digest(theirs);
+  return fmt::format(R"(column "{}" is generated as {} there, and not so here{})", column, sql,
+                     digest.empty() ? "" : ", or by functions that are defined otherwise");
 }
 
 PublishersFormulas::PublishersFormulas(stream::Publisher& publisher,
