@@ -71,6 +71,22 @@ std::uint8_t margin_within(std::size_t common_bytes) {
   return std::min<std::size_t>(units, (1 << Margins::kBits) - 1);
 }
 
+struct Splice {
+  Splice(std::string_view delta, std::size_t value_bytes) {
+    ByteReader reader(delta.substr(1));
+    front = reader.varint();
+    const std::size_t back = reader.varint();
+    CHECK_FITS(front <= value_bytes && back <= value_bytes - front,
+               "a delta does not fit its value");
+    replaced_bytes = value_bytes - front - back;
+    middle = reader.rest();
+  }
+
+  std::size_t front;
+  std::size_t replaced_bytes;
+  std::string_view middle;
+};
+
 }  // namespace
 
 void append_delta(std::string_view from, std::string_view to, std::string& out) {
@@ -110,16 +126,23 @@ void apply_reversible_delta(std::string_view delta, char* value, std::size_t siz
   });
 }
 
-void apply_delta(std::string_view delta, std::string& value) {
+bool try_apply_in_place(std::string_view delta, std::span<char> value) {
   if (is_reversible(delta)) {
     apply_reversible_delta(delta, value.data(), value.size());
-    return;
+    return true;
   }
-  ByteReader reader(delta.substr(1));
-  const std::size_t front = reader.varint();
-  const std::size_t back = reader.varint();
-  CHECK_FITS(front + back <= value.size(), "a delta does not fit its value");
-  value.replace(front, value.size() - front - back, reader.rest());
+  const Splice splice(delta, value.size());
+  if (splice.middle.size() == splice.replaced_bytes) {
+    copy_bytes(splice.middle, value.data() + splice.front);
+  }
+  return splice.middle.size() == splice.replaced_bytes;
+}
+
+void apply_delta(std::string_view delta, std::string& value) {
+  if (!try_apply_in_place(delta, value)) {
+    const Splice splice(delta, value.size());
+    value.replace(splice.front, splice.replaced_bytes, splice.middle);
+  }
 }
 
 }  // namespace baton::tree

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -45,6 +46,10 @@ void append_middle(std::string_view value, Margins margins, std::string& out);
 bool is_reversible(std::string_view delta);
 
 void apply_delta(std::string_view delta, std::string& value);
+
+// Applies a delta that leaves the value's length as it is. Otherwise it changes nothing, and returns
+// false.
+bool try_apply_in_place(std::string_view delta, std::span<char> value);
 
 // Changes the value in place. The delta must be reversible.
 void apply_reversible_delta(std::string_view delta, char* value, std::size_t size);

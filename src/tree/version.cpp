@@ -11,14 +11,28 @@ enum Part : std::uint8_t { kTombstone = 1, kReplaced = 2, kAnchor = 4, kBase = 8
 
 constexpr ClusterVersion kVersionOfShortKeyLists = kFirstClusterVersion;
 
+// The length of the first `count` varints, or more than that of `bytes` if it has fewer.
+std::size_t length_of_varints(std::string_view bytes, std::size_t count) {
+  constexpr std::uint64_t kLowBits = 0x0101'0101'0101'0101;
+  std::size_t at = 0;
+  for (; at + sizeof kLowBits <= bytes.size(); at += sizeof kLowBits) {
+    const std::uint64_t ends = ~load<std::uint64_t>(&bytes[at]) >> 7 & kLowBits;
+    const std::size_t in_word = ends * kLowBits >> 56;
+    if (in_word >= count) {
+      break;
+    }
+    count -= in_word;
+  }
+  for (; count > 0 && at < bytes.size(); ++at) {
+    count -= static_cast<std::uint8_t>(bytes[at]) < 0x80 ? 1 : 0;
+  }
+  return count == 0 ? at : bytes.size() + 1;
+}
+
 }  // namespace
 
 std::span<const Anchor::Link> Anchor::to_anchors() const {
-  std::size_t levels = 0;
-  for (std::uint64_t earlier = ordinal - 1; earlier > 0; earlier /= kFanOut) {
-    ++levels;
-  }
-  return std::span(links).first(std::min(levels, links.size()));
+  return std::span(links).first(std::min(levels_of(ordinal), links.size()));
 }
 
 Anchor Anchor::next(const Link& self) const {
@@ -89,35 +103,56 @@ void Version::encode(std::string& out) const {
   to.bytes(delta);
 }
 
-Version Version::decode(std::string_view bytes) {
+[[gnu::flatten]] VersionView::VersionView(std::string_view bytes) {
   ByteReader from(bytes);
   const auto parts = from.fixed<std::uint8_t>();
-  Version version;
-  version.writer = from.varint<TxnId>();
-  version.tree = from.varint<TreeId>();
-  version.key = from.sized();
-  version.may_leave_tombstone = (parts & kTombstone) != 0;
-  version.deleted_bytes = version.may_leave_tombstone ? from.varint() : 0;
-  version.is_base = (parts & kBase) != 0;
-  if ((parts & kReplaced) != 0) {
-    Stamp& stamp = version.replaced.emplace();
-    stamp.writer = from.varint<TxnId>();
-    stamp.statement = from.varint<std::uint32_t>();
-    stamp.unpack_flags(from.fixed<std::uint8_t>());
-    stamp.previous = from.varint<VersionAddress>();
-    if (version.is_base) {
-      stamp.base = {from.varint<VersionAddress>(), Margins::unpack(from.varint<std::uint16_t>())};
+  may_leave_tombstone = (parts & kTombstone) != 0;
+  is_base = (parts & kBase) != 0;
+  has_replaced = (parts & kReplaced) != 0;
+  is_anchor = (parts & kAnchor) != 0;
+  writer = from.varint<TxnId>();
+  tree = from.varint<TreeId>();
+  key = from.sized();
+  if (may_leave_tombstone) {
+    deleted_bytes = from.varint();
+  }
+  if (has_replaced) {
+    replaced.writer = from.varint<TxnId>();
+    replaced.statement = from.varint<std::uint32_t>();
+    replaced.unpack_flags(from.fixed<std::uint8_t>());
+    replaced.previous = from.varint<VersionAddress>();
+    if (is_base) {
+      replaced.base = {from.varint<VersionAddress>(),
+                       Margins::unpack(from.varint<std::uint16_t>())};
     }
   }
-  if ((parts & kAnchor) != 0) {
+  if (is_anchor) {
+    ordinal = from.varint();
+    link_count = std::min(from.varint(), from.remaining() + 1);  // More cannot be read.
+    links = from.bytes(length_of_varints(ByteReader(from).rest(), 2 * link_count));
+  }
+  delta = from.rest();
+}
+
+Version Version::decode(std::string_view bytes) {
+  const VersionView view(bytes);
+  Version version{.writer = view.writer,
+                  .tree = view.tree,
+                  .key = view.key,
+                  .may_leave_tombstone = view.may_leave_tombstone,
+                  .is_base = view.is_base,
+                  .deleted_bytes = view.deleted_bytes,
+                  .delta = view.delta};
+  if (view.has_replaced) {
+    version.replaced = view.replaced;
+  }
+  if (view.is_anchor) {
     Anchor& anchor = version.anchor.emplace();
-    anchor.ordinal = from.varint();
-    anchor.links.resize(std::min(from.varint(), from.remaining() + 1));  // More cannot be read.
-    for (Anchor::Link& link : anchor.links) {
-      link = {from.varint<VersionAddress>(), from.varint<TxnId>()};
+    anchor.ordinal = view.ordinal;
+    for (ByteReader from(view.links); !from.done();) {
+      anchor.links.push_back({from.varint<VersionAddress>(), from.varint<TxnId>()});
     }
   }
-  version.delta = from.rest();
   return version;
 }
 

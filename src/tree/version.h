@@ -6,12 +6,15 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/release.h"
 #include "tree/stamp.h"
 
@@ -34,6 +37,11 @@ struct Anchor {
   std::uint64_t ordinal = 1;
   absl::InlinedVector<Link, 8> links;
 
+  // How many links to anchors one with that ordinal has, if it could be linked.
+  static std::size_t levels_of(std::uint64_t ordinal) {
+    static_assert(kFanOut == 1 << 3);
+    return (std::bit_width(ordinal - 1) + 2) / 3;
+  }
   // The anchor that comes after this one, which is stored at `self`.
   Anchor next(const Link& self) const;
   // The two kinds of links, each with the nearest first.
@@ -75,6 +83,52 @@ struct Version {
   void encode(std::string& out) const;
   // The result points into `bytes`.
   static Version decode(std::string_view bytes);
+};
+
+// A version as an old snapshot reads it, once or twice for each changed row of a scan. It points
+// into the encoded bytes, and leaves the links there until one is asked for.
+struct VersionView {
+  // Throws SqlError (XX001) if the bytes end early.
+  explicit VersionView(std::string_view bytes);
+
+  // The farthest link of each kind such that `is_unseen` holds of its creator and those of all
+  // nearer ones. Zero if there is none.
+  struct Shortcuts {
+    VersionAddress anchor{};
+    VersionAddress base{};
+    bool has_bases = false;  // It has links to earlier bases, whether or not one will do.
+  };
+  template <typename IsUnseen>
+  Shortcuts shortcuts(const IsUnseen& is_unseen) const {
+    const std::size_t to_anchors = std::min(Anchor::levels_of(ordinal), link_count);
+    ByteReader from(links);
+    const auto follow = [&](std::size_t count, bool must_pass_all) {
+      VersionAddress farthest{};
+      for (bool may_go_on = true; count > 0 && (may_go_on || must_pass_all); --count) {
+        const Anchor::Link link{from.varint<VersionAddress>(), from.varint<TxnId>()};
+        may_go_on = may_go_on && is_unseen(link.creator);
+        farthest = may_go_on ? link.address : farthest;
+      }
+      return farthest;
+    };
+    const bool has_bases = link_count > to_anchors;
+    return {follow(to_anchors, has_bases), follow(link_count - to_anchors, false), has_bases};
+  }
+
+  // These are as in Version and Anchor.
+  TxnId writer;
+  TreeId tree;
+  std::string_view key;
+  bool may_leave_tombstone;
+  bool is_base;
+  bool has_replaced;
+  bool is_anchor;
+  std::size_t deleted_bytes = 0;
+  Stamp replaced;
+  std::uint64_t ordinal = 1;
+  std::size_t link_count = 0;
+  std::string_view links;
+  std::string_view delta;
 };
 
 }  // namespace baton::tree

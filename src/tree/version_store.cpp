@@ -170,13 +170,28 @@ std::string_view VersionStore::encoded_at(const char* page, VersionAddress addre
 
 std::optional<Version> VersionStore::read(VersionAddress address, std::string& buffer,
                                           Source source) const {
-  const VersionPageNumber number = page_number_of(address);
-  if (number < begin_ ||
-      (source == Source::kMemory && !pool_.read_if_cached(version_page_id(number)))) {
+  if (source == Source::kMemory &&
+      !pool_.read_if_cached(version_page_id(page_number_of(address)))) {
     return std::nullopt;
   }
-  read_consistently(pool_, number, [&](const char* page) { buffer = encoded_at(page, address); });
+  buffer.resize(read_encoded(address, buffer).size());
   return buffer.empty() ? std::nullopt : std::optional(Version::decode(buffer));
+}
+
+// The buffer only grows, so that a reader of many versions mostly just copies.
+std::string_view VersionStore::read_encoded(VersionAddress address, std::string& buffer) const {
+  std::size_t length = 0;
+  if (const VersionPageNumber number = page_number_of(address); number >= begin_) {
+    read_consistently(pool_, number, [&](const char* page) {
+      const std::string_view encoded = encoded_at(page, address);
+      length = encoded.size();
+      if (length > buffer.size()) {
+        buffer.resize(length);
+      }
+      copy_bytes(encoded, buffer.data());
+    });
+  }
+  return {buffer.data(), length};
 }
 
 VersionPageSummary VersionStore::summary(VersionPageNumber number) const {
@@ -235,10 +250,12 @@ void VersionStore::fetch_for_cleanup(VersionPageNumber first, VersionPageNumber 
   fetch(numbers);
 }
 
-void VersionStore::prefetch(VersionAddress address) const {
-  if (const char* page = pool_.address_if_cached(version_page_id(page_number_of(address)))) {
-    prefetch_bytes(page + offset_of(address), 2 * kCacheLineBytes);
+bool VersionStore::prefetch(VersionAddress address) const {
+  const char* page = pool_.address_if_cached(version_page_id(page_number_of(address)));
+  if (page != nullptr) {
+    prefetch_bytes(page + offset_of(address), 3 * kCacheLineBytes);
   }
+  return page != nullptr;
 }
 
 VersionPageNumber VersionStore::close_pages(TxnId floor) {

@@ -108,6 +108,8 @@ class VersionStore {
   enum class Source : bool { kMemory, kAnywhere };
   std::optional<Version> read(VersionAddress address, std::string& buffer,
                               Source source = Source::kAnywhere) const;
+  // Copies a version's bytes into `buffer`, and returns them. Empty if it was dropped.
+  std::string_view read_encoded(VersionAddress address, std::string& buffer) const;
   VersionPageSummary summary(VersionPageNumber number) const;
   // The first page with a version by `writer` or a later one, or about that, since writers only
   // roughly rise with pages. It may be too early if it would need the disk, or a damaged page.
@@ -117,8 +119,8 @@ class VersionStore {
   // tombstone.
   void fetch(std::span<const VersionPageNumber> numbers) const;
   void fetch_for_cleanup(VersionPageNumber first, VersionPageNumber end) const;
-  // Starts bringing a version into the CPU's cache.
-  void prefetch(VersionAddress address) const;
+  // Starts bringing a version into the CPU's cache. False if its page is not in memory.
+  bool prefetch(VersionAddress address) const;
 
   LastAnchors& last_anchors() { return last_anchors_; }
   const LastAnchors& last_anchors() const { return last_anchors_; }

@@ -231,10 +231,8 @@ void Scan::fetch_versions() const {
   std::vector<PageId> absent;
   for (const Walk& walk : walks_) {
     const tree::VersionAddress address = view().first_read(walk.stamp);
-    forest.versions.prefetch(address);
-    if (const PageId page = tree::version_page_id(tree::page_number_of(address));
-        !version_loans_ && !forest.pool.is_cached(page)) {
-      absent.push_back(page);
+    if (!forest.versions.prefetch(address) && !version_loans_) {
+      absent.push_back(tree::version_page_id(tree::page_number_of(address)));
     }
   }
   forest.pool.fetch(absent);
@@ -247,12 +245,18 @@ void Scan::step_walks() {
   auto kept = walks_.begin();
   for (Walk& walk : walks_) {
     Entry& entry = entries_[walk.entry];
-    value_ = entry.value;
-    if (!view().step_back(walk.stamp, value_, true, version_loans_.get())) {
+    const std::string_view delta =
+        view().step_stamp_back(walk.stamp, version_, true, version_loans_.get());
+    if (delta.empty()) {
       *kept++ = walk;
       continue;
     }
-    entry.value = old_values_.copy(value_);
+    // The value lies in `leaf_` or `old_values_`, and nothing else will read it there.
+    if (!tree::try_apply_in_place(delta,
+                                  {const_cast<char*>(entry.value.data()), entry.value.size()})) {
+      tree::apply_delta(delta, value_ = entry.value);
+      entry.value = old_values_.copy(value_);
+    }
     const bool seen = view().sees(walk.stamp);
     if (!seen && walk.stamp.previous != tree::VersionAddress{}) {
       *kept++ = walk;

@@ -123,6 +123,7 @@ class Scan {
   std::unique_ptr<tree::VersionLoans> version_loans_;
   Arena old_values_;
   std::string value_;
+  std::string version_;
 };
 
 }  // namespace baton::txn

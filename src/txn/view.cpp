@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <ranges>
+#include <utility>
 
 #include "base/check.h"
 #include "base/schedule_point.h"
@@ -18,19 +18,17 @@ namespace {
 
 using tree::Stamp;
 
-std::optional<tree::Version> read_version_or_copy(tree::Forest& forest, TxnId writer,
-                                                  tree::VersionAddress address,
-                                                  std::string& buffer) {
+std::string_view read_version_or_copy(tree::Forest& forest, TxnId writer,
+                                      tree::VersionAddress address, std::string& buffer) {
   try {
-    return forest.versions.read(address, buffer);
+    return forest.versions.read_encoded(address, buffer);
   } catch (const SqlError& error) {
     auto copy = log::is_damage(error) ? UndoDebts(forest, writer).version(address) : std::nullopt;
     if (!copy) {
       throw;
     }
-    buffer = std::move(*copy);
+    return buffer = std::move(*copy);
   }
-  return tree::Version::decode(buffer);
 }
 
 }  // namespace
@@ -59,75 +57,69 @@ bool View::may_use_base(const Stamp& stamp) const {
          raw(stamp.writer) >= raw(snapshot().horizon()) + core_->options.old_snapshot_transactions;
 }
 
-bool View::step_back(Stamp& stamp, std::string& value, bool may_skip,
-                     tree::VersionLoans* loans) const {
-  if (may_skip && stamp.depth % 4 == 3) {  // A walk can be long, and a short one never looks.
-    runtime::yield_point();
-  }
-  // A row's versions are in commit order, so everything newer than an unseen one is unseen too.
-  const auto is_unseen = [&](TxnId writer) {
-    return writer != *own_id_ && !snapshot().finished(writer);
-  };
+void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
   // A walk can wait for the disk, so the buffer is borrowed rather than shared between fibers.
   thread_local std::string spare;
   std::string buffer = std::exchange(spare, {});
   const absl::Cleanup gives_back = [&] { spare = std::move(buffer); };
-  const auto must_wait = [loans](tree::VersionAddress address) {
-    return loans != nullptr && !loans->is_at_hand(address);
+  tree::apply_delta(step_stamp_back(stamp, buffer, may_skip, nullptr), value);
+}
+
+std::string_view View::step_stamp_back(Stamp& stamp, std::string& buffer, bool may_skip,
+                                       tree::VersionLoans* loans) const {
+  if (may_skip && stamp.depth % 4 == 3) {  // A walk can be long, and a short one never looks.
+    runtime::yield_point();
+  }
+  // A row's versions are in commit order, so everything newer than an unseen one is unseen too.
+  const auto is_unseen = [&, &seen = snapshot()](TxnId writer) {
+    return writer != *own_id_ && !seen.finished(writer);
   };
-  const auto read = [&](tree::VersionAddress address, bool is_needed) {
+  // Only a base is read on the chance that it helps.
+  bool is_needed = !(may_skip && may_use_base(stamp));
+  for (tree::VersionAddress address = is_needed ? stamp.previous : stamp.base.address;;) {
+    if (loans != nullptr && !loans->is_at_hand(address)) {
+      return {};
+    }
     schedule_point("view.before_version");
-    const std::string_view lent = loans != nullptr ? loans->find(address) : "";
-    std::optional<tree::Version> version =
-        lent.empty() ? read_version_or_copy(core_->forest, stamp.writer, address, buffer)
-                     : tree::Version::decode(lent);
+    std::string_view bytes = loans != nullptr ? loans->find(address) : "";
+    const auto read = [&] {
+      bytes = read_version_or_copy(core_->forest, stamp.writer, address, buffer);
+    };
+    if (bytes.empty()) {
+      is_needed ? read() : void(log::is_undamaged(read));
+    }
     pin().check();
-    if (is_needed && !version && snapshot().is_stranded(stamp.writer)) {
+    if (bytes.empty() && !std::exchange(is_needed, true)) {
+      address = stamp.previous;
+      continue;
+    }
+    if (bytes.empty() && snapshot().is_stranded(stamp.writer)) {
       throw left_by_stranded(stamp.writer);
     }
-    CHECK(!is_needed || (version && version->replaced),
-          "version {} is gone while a snapshot needs it", raw(address));
-    return version;
-  };
-
-  std::optional<tree::Version> version;
-  if (may_skip && may_use_base(stamp)) {
-    if (must_wait(stamp.base.address)) {
-      return false;
+    CHECK(!bytes.empty(), "version {} is gone while a snapshot needs it", raw(address));
+    tree::VersionView version(bytes);
+    CHECK(version.has_replaced, "version {} has replaced nothing", raw(address));
+    if (!std::exchange(is_needed, true) && !is_unseen(version.writer)) {
+      address = stamp.previous;
+      continue;
     }
-    log::is_undamaged([&] { version = read(stamp.base.address, false); });
+    // That is not so of the transaction's own, which it may see though it misses those before them.
+    // From a base that was renewed, an earlier one is the shorter way. The next step takes that, so
+    // that a scan can fetch many together.
+    if (may_skip && version.link_count > 0 && !is_own(version.replaced) &&
+        is_unseen(version.replaced.writer)) {
+      const tree::VersionView::Shortcuts shortcuts = version.shortcuts(is_unseen);
+      if (shortcuts.has_bases) {
+        version.replaced.base.address = shortcuts.base;
+      }
+      if (shortcuts.anchor != tree::VersionAddress{} && !may_use_base(version.replaced)) {
+        address = shortcuts.anchor;
+        continue;
+      }
+    }
+    stamp = version.replaced;
+    return version.delta;
   }
-  if (!version || !is_unseen(version->writer)) {
-    if (must_wait(stamp.previous)) {
-      return false;
-    }
-    version = read(stamp.previous, true);
-  }
-  const auto farthest_unseen = [&](std::span<const tree::Anchor::Link> links) {
-    const auto farthest_first = links | std::views::reverse;
-    const auto link = std::ranges::find_if(farthest_first, is_unseen, &tree::Anchor::Link::creator);
-    return link != farthest_first.end() ? &*link : nullptr;
-  };
-  // That is not so of the transaction's own, which it may see though it misses those before them.
-  // From a base that was renewed, an earlier one is the shorter way. The next step takes that, so
-  // that a scan can fetch many together.
-  while (may_skip && version->anchor && !is_own(*version->replaced)) {
-    if (const auto bases = version->anchor->to_bases(); !bases.empty()) {
-      const tree::Anchor::Link* base = farthest_unseen(bases);
-      version->replaced->base.address = base != nullptr ? base->address : tree::VersionAddress{};
-    }
-    const tree::Anchor::Link* link = farthest_unseen(version->anchor->to_anchors());
-    if (link == nullptr || may_use_base(*version->replaced)) {
-      break;
-    }
-    if (must_wait(link->address)) {
-      return false;
-    }
-    version = read(link->address, true);
-  }
-  tree::apply_delta(version->delta, value);
-  stamp = *version->replaced;
-  return true;
 }
 
 bool View::resolve(Stamp stamp, std::string& value) const {

@@ -79,10 +79,12 @@ class [[nodiscard]] View {
   tree::VersionAddress first_read(const tree::Stamp& stamp) const {
     return may_use_base(stamp) ? stamp.base.address : stamp.previous;
   }
-  // One step of such a walk. The stamp must have a previous version. Returns false, having changed
-  // nothing, if `loans` must fetch one first.
-  bool step_back(tree::Stamp& stamp, std::string& value, bool may_skip,
-                 tree::VersionLoans* loans = nullptr) const;
+  // One step of such a walk. The stamp must have a previous version.
+  void step_back(tree::Stamp& stamp, std::string& value, bool may_skip) const;
+  // Takes that step for the stamp alone, and returns the delta that takes it for the value. That
+  // points into `buffer` or `loans`. Empty, with nothing changed, if `loans` must fetch first.
+  std::string_view step_stamp_back(tree::Stamp& stamp, std::string& buffer, bool may_skip,
+                                   tree::VersionLoans* loans) const;
 
   Core* core_;
   const TxnId* own_id_;  // The transaction may get its ID after the view is made.
