@@ -104,3 +104,29 @@ The generations gain the first sum and `COPY`, and the cached columns the later 
 takes about 280, of which decoding and copying are a fifth each. Only an old value that stays in the leaf could close that.
 
 **The writers' rate beside eight kept snapshots has not been timed**, nor was any snapshot kept for 30 minutes. A payment's log was 221 bytes with them, 205 before the generations, and 185 with none kept.
+
+## What a step back costs
+
+A counter showed that the walks were as short as designed: 1.1 to 2.6 steps a row, nearly all to bases. So the cost was in the step. It built a
+`Version` with all its links, copied that three times, and copied the row twice. Now it decodes in place, reads links only until one is seen, and
+patches the scan's own copy of the leaf.
+
+The figures are ns of CPU a row, on a busy machine, for 300,000 accounts that 1.4 million payments had changed, with the writers stopped. Both programs read the same folder.
+
+| | New snapshot | Oldest of eight | Fourth | Newest |
+|---|---|---|---|---|
+| Steps a row | 0 | 2.6 | 1.8 | 1.1 |
+| The first sum, before | 46 | 501 | 557 | 212 |
+| After | 42 | 389 | 260 | 117 |
+| `COPY`, before | 174 | 822 | 721 | 389 |
+| After | 189 | 552 | 478 | 286 |
+
+Another run after the change gave 405, 394 and 140 for the sums, so the gain is a quarter to a half. `COPY` now takes 1.5 to 2.9 times a new snapshot's CPU. **A first sum takes 3 to 9 times, and still misses.**
+
+The roofline says that it must, in this format. A step touches the pool's bucket, the frame and two or three lines of the version, and decodes 12 to 30 varints. With the misses overlapped
+that is 45 to 60 ns, against about 140 now, and the profile is flat. So two steps are over 3 times a 45 ns sum even at the limit, and a packed leaf's sum takes 5 ns.
+
+| Not tried | |
+|---|---|
+| Links of fixed width | It would save about a fifth of a step, and is a new format |
+| Decoding only the wanted bytes of a packed leaf with unseen writers | A delta that changes the length could move unwanted bytes into wanted places, so each row needs a way back |

@@ -145,12 +145,26 @@ def test_they_and_their_roles_wait_for_cluster_version_6(start_cluster, build, b
     grant = "GRANT pg_keep_snapshots TO keeper"
     with cluster.connect() as session:
         for refused in (grant, "SELECT baton_keep_snapshot('a', '1 hour')",
-                        "CREATE VIEW v AS TABLE baton_snapshots"):
+                        "CREATE VIEW v AS TABLE baton_snapshots",
+                        "CREATE VIEW v AS SELECT baton_snapshot_at(now())",
+                        "CREATE VIEW v AS SELECT * FROM baton_keep_snapshot('a', '1 hour')",
+                        "CREATE TABLE t (a text DEFAULT baton_snapshot_at(now()))"):
             with pytest.raises(errors.FeatureNotSupported, match="cluster version 6"):
                 session.execute(refused)
     raise_version(cluster, baton, 6)
-    cluster.psql(grant)
+    cluster.psql(f"{grant}; CREATE VIEW v AS SELECT baton_snapshot_at(now())")
     cluster.wait_for_replicas()
     token = keep(cluster, "a", node=(cluster.primary() + 1) % 3)
     with cluster.connect() as session:
         assert value_of(session, "SELECT token FROM baton_snapshots") == token
+
+
+def test_a_table_that_was_dropped_since_is_checked_as_its_owner(standalone):
+    standalone.psql("""
+        CREATE ROLE clerk;
+        CREATE FUNCTION who(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT current_user::text';
+        CREATE TABLE t AS SELECT 1 AS n; ALTER TABLE t OWNER TO clerk;
+        CREATE INDEX ON t (who(n))""")
+    keep(standalone, "a")
+    standalone.psql("DROP TABLE t")
+    assert rows_in(standalone, "a", query="SELECT baton_check('t')") == [([],)]

@@ -9,6 +9,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/release.h"
 #include "catalog/catalog.h"
 #include "sql/ast/query.h"
 #include "sql/bound/statement.h"
@@ -29,6 +30,8 @@ struct BindContext {
   // For a restore: a literal of regproc or its kin that names nothing stays as it is.
   bool keeps_unknown_names = false;
   bool is_of_restore = false;  // So it may be a definition that only an earlier release took.
+  // For a new definition, which every release that can run at this version must be able to bind.
+  std::optional<ClusterVersion> stored_at;
 };
 
 // For a statement that cannot have parameters, as in the simple protocol.

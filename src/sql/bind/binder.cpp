@@ -31,6 +31,7 @@ Binder::Binder(const BindContext& bind_context)
       variables(bind_context.variables),
       keeps_unknown_names(bind_context.keeps_unknown_names),
       is_of_restore(bind_context.is_of_restore),
+      stored_at(bind_context.stored_at),
       author_(bind_context.author) {
   session.arena = &statement.arena;
 }

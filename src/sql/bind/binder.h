@@ -135,6 +135,7 @@ class Binder {
   Variables* variables;
   const bool keeps_unknown_names;
   const bool is_of_restore;
+  const std::optional<ClusterVersion> stored_at;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   std::uint64_t labels = 0;                    // Subquery::labels of the innermost one, so far.

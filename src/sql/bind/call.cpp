@@ -297,6 +297,30 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
   return {std::move(result), type};
 }
 
+// A definition that called one of these earlier would be broken by going back a release.
+void require_in_every_release(const Binder& binder, const types::Function& function) {
+  struct Added {
+    std::string_view name;
+    std::size_t parameters;
+    ClusterVersion version;
+  };
+  static constexpr std::array kAdded{
+      Added{"baton_drop_snapshot", 1, ClusterVersion{6}},
+      Added{"baton_keep_snapshot", 2, ClusterVersion{6}},
+      Added{"baton_marks_sources", 0, ClusterVersion{6}},
+      Added{"baton_null_or_still_in_domains", 1, ClusterVersion{6}},
+      Added{"baton_publication_is_older", 2, ClusterVersion{6}},
+      Added{"baton_snapshot_at", 1, ClusterVersion{6}},
+      Added{"baton_upgrade_state", 2, ClusterVersion{6}}};
+  for (const Added& added : kAdded) {
+    if (binder.stored_at && *binder.stored_at < added.version && function.name == added.name &&
+        function.params.size() == added.parameters) {
+      throw unsupported(fmt::format("a definition that calls {}() before cluster version {}",
+                                    added.name, raw(added.version)));
+    }
+  }
+}
+
 ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) try {
   const std::string& name = call.name.name;
   if (!call.is_procedure && names_users_aggregate(scope.binder, call.name)) {
@@ -362,6 +386,7 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) try {
                    "OVER specified, but {} is not a window function nor an aggregate function",
                    name);
   }
+  require_in_every_release(scope.binder, *resolution.function);
   coerce_arguments(scope.binder, resolution, args);
   const Type type = with_domain_of_elements(resolution, args);
   ExprPtr result = make_expr(bound::Call{resolution.function}, type, std::move(args));

@@ -96,7 +96,8 @@ BindContext for_stored_text(const BindContext& context) {
   return {.catalog = context.catalog,
           .session = context.session,
           .keeps_unknown_names = context.keeps_unknown_names,
-          .is_of_restore = context.is_of_restore};
+          .is_of_restore = context.is_of_restore,
+          .stored_at = context.stored_at};
 }
 
 struct RecordedText {

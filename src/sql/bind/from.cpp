@@ -366,7 +366,9 @@ class FromBinder {
   RelPtr bind_item(const ast::FromFunctions& functions, const ast::FromItem& item) {
     const auto* first = functions.calls.front()->as<ast::FunctionCall>();
     if (const std::optional<BoundQuery> past = bind_past_rows(scope_, functions, item.alias)) {
-      add_entry(EntryKind::kFunction, first->name.name, past->columns, item.alias);
+      auto& entry = add_entry(EntryKind::kFunction, first->name.name, past->columns, item.alias);
+      entry.row_type = types::row_type_of(past->rel->as<bound::ExpandSets>()->past_of->oid);
+      entry.may_not_fit_row_type = true;
       return past->rel;
     }
     std::vector<Type> listed;  // The function is told neither their modifiers nor their domains.

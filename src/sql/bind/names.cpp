@@ -6,6 +6,7 @@
 #include <array>
 
 #include "catalog/system_columns.h"
+#include "sql/bind/coerce.h"
 #include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
@@ -197,7 +198,12 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
     if (const catalog::Table* table = found.entry->table) {
       fields.back().name = table->columns[column.origin.number - 1].name;  // Not its alias.
     } else if (named != nullptr) {
-      fields.back().name = (*named)[fields.size() - 1].name;
+      const RecordField field = (*named)[fields.size() - 1];
+      fields.back().name = field.name;
+      if (found.entry->may_not_fit_row_type) {
+        fields.back().expr =
+            coerce(user.binder, fields.back().expr, field.type, CastContext::kAssignment);
+      }
     }
   }
   if (found.entry->scalar) {

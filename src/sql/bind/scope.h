@@ -41,6 +41,7 @@ struct RangeEntry {
   std::string_view name;
   const catalog::Table* table = nullptr;  // For kTable, which includes views.
   TypeId row_type = TypeId::kInvalid;     // For kFunction, if its rows have a named type.
+  bool may_not_fit_row_type = false;      // Its columns lack that type's modifiers and domains.
   std::size_t aliased_columns = 0;        // How many of that type's fields go by an alias.
   bool aliased = false;
   std::vector<ScopeColumn> columns;

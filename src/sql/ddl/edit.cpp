@@ -6,6 +6,7 @@
 #include "catalog/triggers.h"
 #include "sql/ddl/changed_meanings.h"
 #include "sql/ddl/field_users.h"
+#include "txn/store.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -39,7 +40,8 @@ BindContext Edit::binding(const catalog::Catalog& catalog) const {
           nullptr,
           context_.is_restoring ? nullptr : &authority(newest),
           context_.keeps_unknown_names,
-          context_.is_of_restore || context_.keeps_unknown_names};
+          context_.is_of_restore || context_.keeps_unknown_names,
+          context_.session.transaction().store().log().version()};
 }
 
 const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {

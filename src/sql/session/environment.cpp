@@ -180,7 +180,13 @@ void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> 
               ? settings_for_others_
               : common_settings(engine, identity.rights())->with("search_path", "pg_catalog");
   }
-  run_as(relation, own, work);
+  // Only an old snapshot can still read a table that has been dropped.
+  const catalog::Table* dropped =
+      running_view() != nullptr && identity.newest().find_table(relation) == nullptr
+          ? statement_catalog().find_table(relation)
+          : nullptr;
+  run_as(dropped != nullptr ? Identity::role_for_upkeep(*dropped, statement_catalog()) : relation,
+         own, work);
 }
 
 void Environment::run_under(const exec::KeySettings& chosen, absl::FunctionRef<void()> work) {

@@ -67,19 +67,20 @@ void Identity::assume(AssumedRoles assumed, const std::vector<std::string>& writ
 }
 
 // A role stands for itself. A table that has been dropped has no owner, and its OID is no role's.
-//
-// A partition runs what the owners of the tables above it wrote. So one that a superuser made for
-// another role's table must not lend that role more than it has.
 Oid Identity::owner_acted_for() const {
   const catalog::Table* table = catalog_->find_table(catalogs_.acting_for());
-  if (table == nullptr) {
-    return catalogs_.acting_for();
-  }
-  Oid least = rights().access(table->oid).owner;
-  while ((table = catalog_->find_table(table->partition_of)) != nullptr) {
-    const Oid above = rights().access(table->oid).owner;
-    if (authority_in(*catalog_, least).is_member_of(above) &&
-        !authority_in(*catalog_, above).is_superuser()) {
+  return table != nullptr ? role_for_upkeep(*table, *catalog_) : catalogs_.acting_for();
+}
+
+// A partition runs what the owners of the tables above it wrote. So one that a superuser made for
+// another role's table must not lend that role more than it has.
+Oid Identity::role_for_upkeep(const catalog::Table& kept, const catalog::Catalog& seen_in) {
+  const catalog::Table* table = &kept;
+  Oid least = seen_in.rights().access(table->oid).owner;
+  while ((table = seen_in.find_table(table->partition_of)) != nullptr) {
+    const Oid above = seen_in.rights().access(table->oid).owner;
+    if (authority_in(seen_in, least).is_member_of(above) &&
+        !authority_in(seen_in, above).is_superuser()) {
       least = above;
     }
   }

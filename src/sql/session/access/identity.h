@@ -61,6 +61,8 @@ class Identity {
   Actor actor() const { return {assumed_, acts_as_owner() ? owner_acted_for() : catalog::kNoOid}; }
   // Its newest owner. If it has gone without a trace, the one that it has in `seen_in`.
   catalog::Oid owner_of(catalog::Oid object, const catalog::Catalog& seen_in) const;
+  // The role that the table's indexes and other stored expressions run as.
+  static catalog::Oid role_for_upkeep(const catalog::Table& kept, const catalog::Catalog& seen_in);
   // The view's owner, or with no view `own`.
   const catalog::Authority& reader_through(catalog::Oid view, const catalog::Catalog& seen_in,
                                            catalog::Oid own) const {
