@@ -133,7 +133,7 @@ bool try_apply_in_place(std::string_view delta, std::span<char> value) {
   }
   const Splice splice(delta, value.size());
   if (splice.middle.size() == splice.replaced_bytes) {
-    copy_bytes(splice.middle, value.data() + splice.front);
+    splice.middle.copy(value.data() + splice.front, splice.replaced_bytes);
   }
   return splice.middle.size() == splice.replaced_bytes;
 }

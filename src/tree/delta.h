@@ -47,8 +47,8 @@ bool is_reversible(std::string_view delta);
 
 void apply_delta(std::string_view delta, std::string& value);
 
-// Applies a delta that leaves the value's length as it is. Otherwise it changes nothing, and returns
-// false.
+// Applies a delta that leaves the value's length as it is. Otherwise it changes nothing, and
+// returns false.
 bool try_apply_in_place(std::string_view delta, std::span<char> value);
 
 // Changes the value in place. The delta must be reversible.

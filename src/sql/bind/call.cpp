@@ -304,14 +304,13 @@ void require_in_every_release(const Binder& binder, const types::Function& funct
     std::size_t parameters;
     ClusterVersion version;
   };
-  static constexpr std::array kAdded{
-      Added{"baton_drop_snapshot", 1, ClusterVersion{6}},
-      Added{"baton_keep_snapshot", 2, ClusterVersion{6}},
-      Added{"baton_marks_sources", 0, ClusterVersion{6}},
-      Added{"baton_null_or_still_in_domains", 1, ClusterVersion{6}},
-      Added{"baton_publication_is_older", 2, ClusterVersion{6}},
-      Added{"baton_snapshot_at", 1, ClusterVersion{6}},
-      Added{"baton_upgrade_state", 2, ClusterVersion{6}}};
+  static constexpr std::array kAdded{Added{"baton_drop_snapshot", 1, ClusterVersion{6}},
+                                     Added{"baton_keep_snapshot", 2, ClusterVersion{6}},
+                                     Added{"baton_marks_sources", 0, ClusterVersion{6}},
+                                     Added{"baton_null_or_still_in_domains", 1, ClusterVersion{6}},
+                                     Added{"baton_publication_is_older", 2, ClusterVersion{6}},
+                                     Added{"baton_snapshot_at", 1, ClusterVersion{6}},
+                                     Added{"baton_upgrade_state", 2, ClusterVersion{6}}};
   for (const Added& added : kAdded) {
     if (binder.stored_at && *binder.stored_at < added.version && function.name == added.name &&
         function.params.size() == added.parameters) {
