@@ -33,7 +33,9 @@ DISK_BYTES_FOR_ACCOUNT, DISK_BYTES_FOR_NODE = 145, 400 << 20
 @contextlib.contextmanager
 def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
     http_port = free_ports(options.replicas + options.page_servers + 1) if options.waits else 0
-    up = BatonUp(options.build / "baton", folder, options.replicas, [
+    up = BatonUp(options.build / "baton", folder, options.replicas - options.borrowing_replicas, [
+        *([f"--borrowing-replicas={options.borrowing_replicas}"]
+          if options.borrowing_replicas else []),
         f"--memory={options.memory}", f"--replica-memory={options.replica_memory}",
         f"--primary-cores={format_cores(options.primary_cores)}",
         f"--replica-cores={format_cores(options.replica_cores)}",
@@ -44,7 +46,7 @@ def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
         *([f"--page-server-memory={options.page_server_memory}"]
           if options.page_servers and options.page_server_memory != options.replica_memory else []),
         *([f"--http-port={http_port}"] if http_port else []),
-    ], options.port)
+    ], options.port or free_ports(options.replicas + options.page_servers + 8))
     try:
         up.start()
         if options.page_servers:
@@ -97,7 +99,7 @@ def load_before_replicas_join(options: Options) -> dict[str, Any] | None:
     if (free := shutil.disk_usage(folder.parent).free) < needed:
         raise RunError(f"{folder} needs {needed / 1e9:.0f} GB, and has {free / 1e9:.0f}")
     with servers(dataclasses.replace(options, replicas=min(options.replicas, 2),
-                                     replica_workers=2)) as cluster:
+                                     borrowing_replicas=0, replica_workers=2)) as cluster:
         return load_if_needed(cluster, options)
 
 

@@ -46,6 +46,7 @@ class Options:
     primary: Node | None
     replica: list[Node]
     replicas: int
+    borrowing_replicas: int
     memory: str
     replica_memory: str
     page_servers: int
@@ -139,6 +140,7 @@ def add_server_options(parser: argparse.ArgumentParser) -> None:
     add("--replica", type=node, action="append", default=[], metavar="HOST:PORT",
         help="one for each running replica")
     add("--replicas", type=int, help="how many to start")
+    add("--borrowing-replicas", type=int, help="how many of those keep only a cache")
     add("--memory", help="the primary's memory budget, or shared_buffers")
     add("--replica-memory", help="the same for each replica")
     add("--page-servers", type=int, help="how many to start, with one copy of each page")
@@ -200,7 +202,7 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     cores = sorted(os.sched_getaffinity(0))
     full = size in ("full", *LARGE) or (size is None and len(cores) >= FULL_CORES)
     defaults: dict[str, object] = {"dump_mb_s": 0, "page_servers": 0, "p99_ms": 10,
-                                   "report_rate": 0,
+                                   "report_rate": 0, "borrowing_replicas": 0,
                                    "page_server_memory": "1GB", **(FULL if full else SMALL)}
     if full and not only:
         defaults.update(FULL_TOGETHER)
@@ -233,6 +235,10 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     options = Options(**given)
     if options.page_servers and options.engine != "baton":
         parser.error("only Baton has page servers")
+    if options.borrowing_replicas and (options.engine != "baton" or options.primary
+                                       or options.borrowing_replicas >= options.replicas):
+        parser.error("--borrowing-replicas is for a Baton cluster that the driver starts, and "
+                     "must leave another replica")
     if options.checks_in_ranges and options.purge is not None:
         parser.error("--purge needs a size at which every node can check all the books")
     if options.back_up_to and (not options.folder or options.engine != "baton"):

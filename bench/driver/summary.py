@@ -69,6 +69,8 @@ def placement(options: Options) -> str:
     return (f"one machine: primary on cores {format_cores(options.primary_cores)} with "
             f"{options.memory}, replicas on {format_cores(options.replica_cores)} with "
             f"{options.replica_memory} each, "
+            + (f"of which {options.borrowing_replicas} keep only a cache, "
+               if options.borrowing_replicas else "")
             + (f"as are {options.page_servers} page servers with {options.page_server_memory}, "
                if options.page_servers else "") + clients)
 

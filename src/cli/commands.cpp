@@ -125,6 +125,10 @@ void add_up(CLI::App& app) {
   up_command.add_option("--dir", options->folder, "Where the cluster is kept")->required();
   up_command.add_option("--replicas", options->replicas, "How many (2); 0 is a standalone node")
       ->check(CLI::Range(0, kMostReplicas));
+  up_command
+      .add_option("--borrowing-replicas", options->borrowing_replicas,
+                  "Further replicas, which keep only a cache (0)")
+      ->check(CLI::Range(0, kMostReplicas));
   up_command.add_option("--page-servers", options->page_servers, "Nodes that store the pages (0)")
       ->check(CLI::Range(0, 64));
   up_command.add_option("--page-copies", options->page_copies, "How many store each page (3)")
@@ -164,6 +168,9 @@ void add_init(CLI::App& app) {
   command.add_option("--zone", options->zones, "NAME=ZONE: where one of those is")
       ->allow_extra_args(false);
   command.add_option("--never-votes", options->never_voting, "One of those that stays a replica")
+      ->allow_extra_args(false);
+  command
+      .add_option("--borrowing-replica", options->borrowing, "One of those that keeps only a cache")
       ->allow_extra_args(false);
   command.add_option("--name", options->name, "The cluster's name");
   command.add_option("--port", options->port, "For SQL; peers and HTTP take the next two")

@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary
                                                 version, unproven, id_mark)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
                                                 page_server, serial, folder, machine, zone,
-                                                never_votes, newest_version)
+                                                never_votes, newest_version, borrows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beacon, from, incarnation, sequence, record, note,
                                                 stance, fenced, trusted, intact, promised, tip,
                                                 replayed, damaged, full, lapsed, lease_asked,

@@ -71,8 +71,9 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .folder = memory_.at_start().folder,
               .machine = machine_behind(options.peer_address.host),
               .zone = options.zone,
-              .never_votes = options.never_votes,
-              .newest_version = kThisRelease.newest},
+              .never_votes = options.never_votes || options.borrows,
+              .newest_version = kThisRelease.newest,
+              .borrows = options.borrows},
              options.cluster.secret),
       receipts_(options.store.storage.dir, options.cluster.secret, peers_.self().incarnation),
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
@@ -115,6 +116,7 @@ NodeStatus Node::status() {
   const Member& self = peers_.self();
   NodeStatus status{.name = self.name, .host = self.host, .port = self.port, .pid = ::getpid()};
   status.zone = self.zone;
+  status.borrows = self.borrows;
   status.release = kThisRelease.name;
   status.newest_version = self.newest_version;
   std::string complaint;
@@ -285,7 +287,7 @@ RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry)
     ask_voters_for_password(request);
   } else {
     use_password();
-    pages_.set_voters(state.record.voters);
+    pages_.set_roles(state.record.primary, state.record.voters);
     share_calls_.set_roles(state.record.primary, state.record.voters);
     door_.list_nodes(nodes_in(peers_.members(), state.record));
   }
@@ -358,7 +360,9 @@ void Node::converse(const Call& call, replication::Channel& channel) {
     case Purpose::kFollow:
       return feed(call, channel);
     case Purpose::kPages:
-      return replication::converse_on_thread(channel, [&] { pages_.serve(channel); });
+      return replication::converse_on_thread(channel, [&] {
+        call.from.borrows ? role_runner_.lend_if_readable(channel) : pages_.serve(channel);
+      });
     case Purpose::kSlot:
       return request_threads_.converse(channel, [&] { role_runner_.answer_about_slot(channel); });
     case Purpose::kSnapshot:

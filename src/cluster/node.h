@@ -40,6 +40,7 @@ struct NodeOptions {
   bool page_server = false;
   std::string zone;
   bool never_votes = false;
+  bool borrows = false;
   std::string password_verifier;  // The first superuser's, as this node's settings have it.
   unsigned cores = 1;             // That its workers could fill.
 };

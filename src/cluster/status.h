@@ -68,6 +68,7 @@ struct NodeStatus {
   std::string release;
   ClusterVersion cluster_version{};
   ClusterVersion newest_version{};  // That its release works in.
+  bool borrows = false;             // It is a replica with neither pages nor log on its disk.
 };
 
 // The first fills in the positions and counters. The second reads pages.
@@ -82,6 +83,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     unprotected, record_went_back, epoch, appended, durable, saved, published, holders,
     retained_bytes, cleanup_bytes, transactions, connections, requests, counters, damaged_pages,
     shards, shards_to_copy, archive_backlog_bytes, archive_broken, archived, zone, release,
-    cluster_version, newest_version, stranded, refuses_writes, cleared, warming)
+    cluster_version, newest_version, stranded, refuses_writes, cleared, warming, borrows)
 
 }  // namespace baton::cluster

@@ -40,7 +40,8 @@ Control new_control(const LogOptions& options, const History& history, Checksum 
 }  // namespace
 
 Log::Log(const LogOptions& options, Lsn known_saved)
-    : on_damage_(options.on_damage),
+    : is_in_memory_(options.is_in_memory),
+      on_damage_(options.on_damage),
       control_(*options.disk, options.dir,
                new_control(options, {}, Checksum::kUnknown, kThisRelease.oldest),
                options.mirror_dir),
@@ -59,7 +60,8 @@ Log::Log(const LogOptions& options, Lsn known_saved)
                    options.keep_bytes, options.limits),
       ring_(options.buffer_bytes),
       saved_(raw(std::max(known_saved, control_.get().saved))),
-      writer_(ring_, segments_, mirror_ ? &mirror_->segments() : nullptr,
+      replayed_(raw(known_saved)),
+      writer_(ring_, is_in_memory_ ? nullptr : &segments_, mirror_ ? &mirror_->segments() : nullptr,
               {.batch_started = [this] { notify_listener(); },
                .synced =
                    [this](Lsn end) {
@@ -67,7 +69,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
                      witness_(last_nonce_, end);
                    },
                .durable_moved = [this] { on_durable(); }}) {
-  const Lsn end = recover(known_saved);
+  const Lsn end = is_in_memory_ ? known_saved : recover(known_saved);
   if (mirror_) {
     mirror_->catch_up(known_saved, end);
   }
@@ -81,13 +83,20 @@ Log::Log(const LogOptions& options, Lsn known_saved)
   }
   control_.mend();
   version_ = control_.get().version;
+  if (is_in_memory_) {
+    return;
+  }
   housekeeper_.start(
       oldest() + 1,
       [this] { return Housekeeper::Positions{durable(), saved(), kept_for_consumers()}; },
       [this](Lsn position) { return mark_at(position).checksum; });
 }
 
-Log::~Log() { housekeeper_.stop(); }
+Log::~Log() {
+  if (!is_in_memory_) {
+    housekeeper_.stop();
+  }
+}
 
 void Log::create_after(const LogOptions& options, const History& history, Checksum checksum,
                        std::vector<Mark> earlier) {
@@ -171,7 +180,7 @@ std::vector<std::string> Log::check(Lsn known_saved) {
   const auto count_unreadable = [&] {
     return mirror_ ? segments_.blocks_from_twin() + mirror_->segments().blocks_from_twin() : 0;
   };
-  if (const std::optional<Hold> held = holds_.add(known_saved)) {
+  if (const std::optional<Hold> held = is_in_memory_ ? std::nullopt : holds_.add(known_saved)) {
     const std::uint64_t unreadable = count_unreadable();
     if (const Lsn sound = find_end(segments_, known_saved, end, end); sound < end) {
       note(fmt::format("the log is damaged on disk at position {}", format_position(sound)));
@@ -268,6 +277,7 @@ Lsn Log::append_when_room(TryAppend try_append) {
 
 Lsn Log::lead(Epoch epoch, Replicas replicas, Past past, Lsn parted_at) {
   CHECK(role_.load() == Role::kFollower, "the log already has a primary");
+  CHECK(!is_in_memory_, "a log in memory cannot save commits");
   CHECK(epoch > last_epoch(), "epoch {} is not new", raw(epoch));
   const Lsn start = appended();
   // An epoch in between may have cut our unsaved tail, and put its own commits there.
@@ -322,6 +332,9 @@ void Log::append_bytes(Lsn from, std::string_view bytes, Bytes kind) {
     throw SqlError(sqlstate::kDataCorrupted, "received log from {}, but this log ends at {}",
                    format_position(from), format_position(appended()));
   }
+  if (is_in_memory_ && kind != Bytes::kSaved) {
+    throw SqlError(sqlstate::kDataCorrupted, "this node takes only saved log");
+  }
   note_whether_all_is_saved(kind == Bytes::kSaved);
   // In pieces, so that the whole records in each fit in the smallest ring.
   for (std::size_t done = 0; done < bytes.size(); done += kMaxPayloadBytes) {
@@ -343,9 +356,42 @@ void Log::append_held_back() {
       add_epoch(start_of(record), record.payload);
     }
   }
-  append_when_room([&] { return ring_.try_append_framed({held_back_.data(), parsed.bytes}); });
+  const std::string_view records(held_back_.data(), parsed.bytes);
+  if (is_in_memory_) {
+    append_in_memory(records);
+  } else {
+    append_when_room([&] { return ring_.try_append_framed(records); });
+  }
   held_back_.erase(0, parsed.bytes);
   update_saved();
+}
+
+// oldest() rises first, so whoever finds its bytes overwritten is told that they are gone.
+void Log::append_in_memory(std::string_view records) {
+  const Lsn start = appended();
+  const Lsn end = start + records.size();
+  const Lsn first{raw(end) - std::min<std::uint64_t>(raw(end), ring_.capacity())};
+  replayed_.wait(raw(first), kNever, runtime::Interruptible::kNo);
+  ring_.release_before(holds_.raise_oldest(first, first, 1));
+  CHECK(ring_.try_append_framed(records) == end, "a log in memory has no room");
+  writer_.flush();
+  io::raise(elsewhere_, end);
+  if (segments_.segment_start(end) > start) {
+    checksums_.lasting(first, end);  // Forgets the oldest marks.
+  }
+}
+
+// Half of the buffer stays behind replay, for listeners and for a new follower, which starts there.
+bool Log::await_room(Deadline deadline) {
+  const std::uint64_t end = raw(appended());
+  return !is_in_memory_ || replayed_.wait(end - std::min<std::uint64_t>(end, ring_.capacity() / 2),
+                                          deadline, runtime::Interruptible::kNo);
+}
+
+Lsn Log::oldest_to_offer() const {
+  const std::uint64_t end = raw(appended());
+  const std::uint64_t offered = is_in_memory_ ? ring_.capacity() / 4 * 3 : end;
+  return std::max(oldest(), Lsn{end - std::min(end, offered)});
 }
 
 void Log::cut(Lsn end) {
@@ -461,8 +507,10 @@ void Log::on_durable() {
 }
 
 void Log::remember_saved() {
-  writer_.wait(saved(), kNever);
-  housekeeper_.note_saved();
+  if (!is_in_memory_) {
+    writer_.wait(saved(), kNever);
+    housekeeper_.note_saved();
+  }
 }
 
 void Log::set_listener(std::function<void()> listener) {

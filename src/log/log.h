@@ -55,6 +55,9 @@ struct LogOptions {
   bool holds_all_at_first = false;       // See take_first_hold().
   // With no room left it goes on in the files that it has, and keeps no log for other nodes.
   bool lives_on_its_files = false;
+  // It has no files but the control file, and so only as much log as the buffer holds. It takes
+  // only saved log, counts that as durable at once, and opens where it was created.
+  bool is_in_memory = false;
   Housekeeper::Limits limits;
   io::Disk* disk = &io::system_disk();
   OnDamage on_damage;  // May be empty.
@@ -148,6 +151,13 @@ class Log {
   enum class Bytes : bool { kPerhapsUnsaved, kSaved };
   void append_bytes(Lsn from, std::string_view bytes, Bytes kind = Bytes::kPerhapsUnsaved);
 
+  // A log in memory lets go of old log whatever holds there are, but of none that replay has yet to
+  // note here. So append_bytes() may wait for replay, unless await_room() has just returned true
+  // and the bytes are under a quarter of the buffer. Any other log always has room.
+  void note_replayed(Lsn position) { replayed_.advance(raw(position)); }
+  bool await_room(Deadline deadline);
+  bool is_in_memory() const { return is_in_memory_; }
+
   // The primary's saved position. saved() is the lesser of that and appended(), so call this only
   // after cutting whatever the primary does not share.
   void follow_saved(Lsn position);
@@ -204,6 +214,8 @@ class Log {
   std::optional<Hold> take_first_hold() { return std::exchange(first_hold_, std::nullopt); }
   // The first position that is still kept, and that comes after any damage which was not mended.
   Lsn oldest() const { return std::max(holds_.oldest(), sound_from_.load()); }
+  // The same, less what a log in memory may let go before a follower can come for it.
+  Lsn oldest_to_offer() const;
   // The first record boundary in [from, limit], where `limit` is one. Needs a Hold.
   Lsn boundary_from(Lsn from, Lsn limit);
 
@@ -232,6 +244,7 @@ class Log {
   template <typename TryAppend>
   Lsn append_when_room(TryAppend try_append);
   void append_held_back();
+  void append_in_memory(std::string_view records);
   void learn_from_peer(Lsn position);
   void on_durable();
   void extend_checksums(Lsn end);
@@ -243,6 +256,7 @@ class Log {
   std::string mend(Lsn from, const History& history, Lsn writable_end);
   std::string mend_or_throw(Lsn from, std::size_t max_bytes);
 
+  const bool is_in_memory_;
   const OnDamage on_damage_;
   std::mutex mending_;
   std::atomic<Lsn> sound_from_{};
@@ -272,6 +286,7 @@ class Log {
   std::atomic<Lsn> epoch_record_{};  // On a primary, nothing more is saved until this is.
   std::atomic<Lsn> elsewhere_{};     // The best acknowledgement, or the primary's saved position.
   runtime::CrowdedWatermark saved_;
+  runtime::Watermark replayed_;
 
   // Used only by the follower's thread.
   bool is_all_saved_ = false;  // As in the control file.

@@ -175,7 +175,8 @@ Reader::Reader(Log& log, Lsn from)
 // May return fewer bytes, but never so few that the first record is cut short.
 std::string_view Reader::read(std::size_t bytes) {
   const Lsn settled = std::min(log_.saved(), log_.durable());
-  if (!ahead_ && position_ + ReadAhead::kLeastBytes < settled && !log_.ring_.holds(position_)) {
+  if (!ahead_ && position_ + ReadAhead::kLeastBytes < settled && !log_.ring_.holds(position_) &&
+      !log_.is_in_memory()) {
     ahead_.emplace(log_.segments_, position_, settled);
   }
   if (const std::string_view ready = ahead_ ? ahead_->at(position_) : ""; !ready.empty()) {

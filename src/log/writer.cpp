@@ -22,7 +22,7 @@ constexpr runtime::WaitEvent kLogSync{"IO", "WALSync"};
 
 }  // namespace
 
-Writer::Writer(Ring& ring, Segments& segments, Segments* mirror, Events events)
+Writer::Writer(Ring& ring, Segments* segments, Segments* mirror, Events events)
     : ring_(ring),
       segments_(segments),
       mirror_(mirror),
@@ -35,18 +35,18 @@ Writer::~Writer() {
 }
 
 void Writer::restart_at(const Pause& /*pause*/, Lsn end, Lsn erase_to) {
-  for (Segments* copy : {mirror_, &segments_}) {
+  for (Segments* copy : {mirror_, segments_}) {
     if (copy != nullptr) {
       erase(*copy, erase_to, erase_to + kSealReachBytes);  // Or it would call a torn cut damage.
       erase(*copy, end, erase_to);
     }
   }
-  sealed_ = segments_.has(end) ? Lsn{} : end;
-  ring_.reset(end, read_last_block(segments_, end));
+  sealed_ = segments_ != nullptr && segments_->has(end) ? Lsn{} : end;
+  ring_.reset(end, segments_ != nullptr ? read_last_block(*segments_, end) : "");
   taken_.store(end);
   batched_.store(end);
   durable_.store(end);
-  if (!thread_.joinable()) {
+  if (segments_ != nullptr && !thread_.joinable()) {
     thread_ = io::start_thread("log writer", [this] { run(); }, runtime::Priority::kCommits);
   }
 }
@@ -84,7 +84,7 @@ void Writer::sleep() {
     const std::scoped_lock lock(write_mutex_);
     if (sealed_ != durable()) {
       Parity block{.first = Lsn{io::round_down_to_block(raw(durable()))}};
-      write(segments_, block.first, durable(), Segments::Sync::kNo, block);
+      write(*segments_, block.first, durable(), Segments::Sync::kNo, block);
     }
   }
   doorbell_.wait_until(kNever);
@@ -105,13 +105,17 @@ void Writer::flush(Awaited awaited) {
     batched_.store(end);
     pace_.note_started(end, Clock::now());
     events_.batch_started();
-    io::stop_node_on_failure([&]() REQUIRES_LOCK(write_mutex_) { write_batch(end, awaited); });
+    if (segments_ != nullptr) {
+      io::stop_node_on_failure([&]() REQUIRES_LOCK(write_mutex_) { write_batch(end, awaited); });
+    }
     events_.synced(end);
     {
       const std::scoped_lock waiters(durable_mutex_);
       durable_.store(end);
     }
-    ring_.release_before(Lsn{io::round_down_to_block(raw(end))});
+    if (segments_ != nullptr) {
+      ring_.release_before(Lsn{io::round_down_to_block(raw(end))});
+    }
     events_.durable_moved();
     durable_moved_.notify_all();
   }
@@ -121,7 +125,7 @@ void Writer::write_batch(Lsn end, Awaited awaited) {
   const runtime::Waiting waiting(kLogSync);
   schedule_point("log.before_write");
   const Deadline began = Clock::now();
-  write_steps(segments_, end);
+  write_steps(*segments_, end);
   const Deadline now = Clock::now();
   quickest_sync_.note((now - began) /
                       static_cast<Duration::rep>(1 + (end - durable()) / kLongBatchBytes));

@@ -32,8 +32,9 @@ class Writer {
     std::function<void()> durable_moved;
   };
 
-  // Call restart_at() before anything else. `mirror` may be null.
-  Writer(Ring& ring, Segments& segments, Segments* mirror, Events events);
+  // Call restart_at() before anything else. `mirror` may be null. Without `segments` it has no
+  // thread, and flush() moves the positions but writes nothing and frees nothing in the ring.
+  Writer(Ring& ring, Segments* segments, Segments* mirror, Events events);
   // Writes nothing more.
   ~Writer();
 
@@ -90,7 +91,7 @@ class Writer {
       REQUIRES_LOCK(write_mutex_);
 
   Ring& ring_;
-  Segments& segments_;
+  Segments* const segments_;
   Segments* const mirror_;
   const Events events_;
 

@@ -17,12 +17,14 @@ constexpr const char* kLockFile = "lock";
 constexpr const char* kCopyingFile = "copying";
 constexpr const char* kLogDir = io::kLogFolder;
 constexpr const char* kMirrorDir = "mirror";
-constexpr const char* kPagesDir = "pages";
 
 constexpr log::FileFormat kCopyingFormat{"BATONCPY", 1};
 
+// With no files, a relay's followers can be only so far behind it: 8 s of the busiest payments.
 std::size_t log_buffer_bytes(const StorageOptions& options) {
-  return std::bit_floor(std::clamp<std::size_t>(options.memory_bytes / 16, 1 << 20, 32 << 20));
+  return std::bit_floor(options.keeps_log
+                            ? std::clamp<std::size_t>(options.memory_bytes / 16, 1 << 20, 32 << 20)
+                            : std::clamp<std::size_t>(options.memory_bytes / 8, 4 << 20, 64 << 20));
 }
 
 bool is_given_up(const StorageOptions& options) {
@@ -107,7 +109,7 @@ void Folder::check_can_open() const {
   // With pages, it may be a full copy under the wrong settings. That is refused later, and a page
   // server keeps it either way.
   if (keeping() != Keeping::kEverything && disk().exists(checkpoint_file()) &&
-      !disk().exists(pages_dir() / "shards") &&
+      !disk().exists(pages_dir() / kShardListFile) &&
       (keeping() == Keeping::kShards || !disk().exists(pages_dir()) ||
        disk().list(pages_dir()).empty())) {
     throw SqlError(sqlstate::kDataCorrupted,
@@ -163,7 +165,8 @@ log::LogOptions Folder::log_options() const {
           .keep_bytes = options_.keep_log_bytes,
           .holds_all_at_first = options_.keep_log_bytes != 0,
           // It can read no borrowed page that is newer than its replay, so that must not stop.
-          .lives_on_its_files = keeping() == Keeping::kNothing,
+          .lives_on_its_files = keeping() == Keeping::kNothing && keeps_log(),
+          .is_in_memory = !keeps_log(),
           .disk = options_.disk,
           .on_damage = options_.on_damage};
 }

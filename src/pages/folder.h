@@ -19,6 +19,8 @@
 namespace baton::pages {
 
 inline constexpr const char* kCheckpointFile = "checkpoint";
+inline constexpr const char* kPagesDir = "pages";
+inline constexpr const char* kShardListFile = "shards";  // In that folder.
 
 struct KeptPages;
 
@@ -38,6 +40,9 @@ struct StorageOptions {
   const PageFormat* format = nullptr;  // Without one, no page is packed and no change is queued.
   Packing packing = Packing::kWhenShort;
   Keeping keeping = Keeping::kEverything;
+  // Only a node that keeps no pages may do without. Its folder then has just the place where its
+  // log began, and it takes no checkpoints.
+  bool keeps_log = true;
   PageSource* peers = nullptr;  // Needed unless it keeps everything. Damaged pages come from here.
   KeptPages* kept = nullptr;    // From the folder's last Storage. Opening empties it.
 };
@@ -70,6 +75,7 @@ class Folder {
   io::Disk& disk() const { return *options_.disk; }
   const PageFormat* format() const { return options_.format; }
   Keeping keeping() const { return options_.keeping; }
+  bool keeps_log() const { return options_.keeps_log; }
   PageSource* peers() const { return options_.peers; }
   log::LogOptions log_options() const;
   std::size_t pool_bytes() const;

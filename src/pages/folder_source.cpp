@@ -50,6 +50,21 @@ FolderSource::FolderSource(Storage& storage, OnlyLog /*only_log*/)
   start(false, LogFrom::kWhatIsNeeded);
 }
 
+FolderSource::FolderSource(Storage& storage, Hear hear, const std::function<Checkpoint()>& capture)
+    : storage_(storage), hear_(std::move(hear)), stage_(Stage::kEnd), reading_(0, nullptr) {
+  this->hear();  // It has nothing to offer.
+  const Checkpoint now = capture();
+  hold_ = storage.log().hold(now.redo);
+  if (!hold_) {
+    log::throw_missing_log(now.redo);
+  }
+  if (!storage.log().wait_saved(now.redo, after(kCopyWaitLimit), runtime::Interruptible::kNo)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "this node's log is not being saved");
+  }
+  next_position_ = now.redo;
+  add_start(false, now);
+}
+
 // An empty message says that the sink is still at work.
 std::string_view FolderSource::hear() {
   std::string_view message;
@@ -102,6 +117,11 @@ void FolderSource::start(bool has_pages, LogFrom from) {
     hold_ = log.hold(std::max(wanted, oldest));
     next_position_ = hold_ && wanted < oldest ? log.boundary_from(oldest, checkpoint.redo) : wanted;
   }
+  add_start(has_pages, checkpoint);
+}
+
+void FolderSource::add_start(bool has_pages, const Checkpoint& checkpoint) {
+  log::Log& log = storage_.log();
   redo_ = checkpoint.redo;
   const std::string_view state = checkpoint.state;
   for (std::size_t at = 0; at < state.size(); at += kUsualCopyChunkBytes) {

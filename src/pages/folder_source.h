@@ -26,6 +26,10 @@ class FolderSource {
   // For a backup, which gets its pages apart.
   enum class OnlyLog : bool { kYes };
   FolderSource(Storage& storage, OnlyLog /*only_log*/);
+  // For a node that keeps neither pages nor log. It gets only a state that `capture` gives, as
+  // Storage::start_checkpoints() describes it, once that is saved. Throws SqlError if it is not
+  // soon.
+  FolderSource(Storage& storage, Hear hear, const std::function<Checkpoint()>& capture);
 
   // Replaces `chunk` with the next one. Returns false when there are no more.
   bool next(std::string& chunk);
@@ -50,6 +54,7 @@ class FolderSource {
   // not show that the commits in its pages are that primary's too.
   enum class LogFrom : bool { kWhatIsNeeded, kCommonMark };
   void start(bool has_pages, LogFrom from);
+  void add_start(bool has_pages, const Checkpoint& checkpoint);
   ByteWriter add_chunk(CopyChunk kind);
   void add_more();
   void begin_slice();

@@ -13,16 +13,26 @@
 namespace baton::pages {
 namespace {
 
-// The body: the node's Keeping, the shards that it holds, and then any holes.
+// The body: the node's Kind, the shards that it holds, and then any holes.
 constexpr log::FileFormat kShardListFormat{"BATONSHD", 1};
 constexpr std::size_t kMostWaitingCheckpoints = 64;
 
-std::filesystem::path shard_list(const Folder& folder) { return folder.pages_dir() / "shards"; }
+std::filesystem::path shard_list(const Folder& folder) {
+  return folder.pages_dir() / kShardListFile;
+}
 
-const char* describe(Keeping keeping) {
+// Its Keeping, or this.
+enum class Kind : std::uint8_t { kWithoutLog = 3 };
+
+Kind kind_of(const Folder& folder) {
+  return folder.keeps_log() ? Kind{raw(folder.keeping())} : Kind::kWithoutLog;
+}
+
+const char* describe(Kind kind) {
   constexpr std::array kKinds = {"a node that stores every page",
-                                 "a node that reads from page servers", "a page server"};
-  return kKinds.at(raw(keeping));
+                                 "a node that reads from page servers", "a page server",
+                                 "a borrowing replica"};
+  return kKinds.at(raw(kind));
 }
 
 // Sixteen entries for each page of the pool take less than a hundredth as much memory as it does.
@@ -45,20 +55,20 @@ Holdings::ShardList::ShardList(const Folder& folder) {
     held = folder.keeping() == Keeping::kNothing ? ShardSet::kNone : ShardSet::kAll;
     return;
   }
-  Keeping made_for = Keeping::kEverything;
+  Kind made_for{raw(Keeping::kEverything)};
   if (folder.disk().exists(shard_list(folder))) {
     const std::string body = kShardListFormat.read(folder.disk(), shard_list(folder));
     ByteReader in(body);
-    made_for = in.fixed<Keeping>();
+    made_for = in.fixed<Kind>();
     held = in.fixed<ShardSet>();
     while (!in.done()) {
       holes.push_back(in.varint<PageId>());
     }
   }
-  if (made_for != folder.keeping()) {
+  if (made_for != kind_of(folder)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "this data folder was made for {}, but the settings are those of {}",
-                   describe(made_for), describe(folder.keeping()));
+                   describe(made_for), describe(kind_of(folder)));
   }
 }
 
@@ -66,7 +76,7 @@ void write_shard_list(const Folder& folder, ShardSet held, const std::set<PageId
   if (folder.keeping() != Keeping::kEverything) {
     std::string body;
     ByteWriter out(body);
-    out.fixed(folder.keeping()).fixed(held);
+    out.fixed(kind_of(folder)).fixed(held);
     for (const PageId hole : holes) {
       if (covers(held, hole)) {
         out.varint(hole);
@@ -74,6 +84,20 @@ void write_shard_list(const Folder& folder, ShardSet held, const std::set<PageId
     }
     folder.disk().create_folder(folder.pages_dir());
     kShardListFormat.replace(folder.disk(), shard_list(folder), body);
+  }
+}
+
+// A list that cannot be read leaves the folder to be replaced as any damaged one is.
+void forget_folder_without_log(const StorageOptions& options) {
+  const std::filesystem::path list = options.dir / kPagesDir / kShardListFile;
+  bool had_no_log = false;
+  log::is_undamaged([&] {
+    had_no_log =
+        options.disk->exists(list) &&
+        ByteReader(kShardListFormat.read(*options.disk, list)).fixed<Kind>() == Kind::kWithoutLog;
+  });
+  if (had_no_log || (!options.keeps_log && inspect_folder(options) == FolderState::kEmpty)) {
+    const Folder emptied(options, Folder::Purpose::kReplace);
   }
 }
 

@@ -35,6 +35,10 @@ namespace baton::pages {
 // Gives a folder that has no checkpoint yet its list of shards, unless it keeps everything.
 void write_shard_list(const Folder& folder, ShardSet held, const std::set<PageId>& holes = {});
 
+// For a start. Empties a folder that was made for a node which keeps no log, whatever this one is,
+// and has such a node begin with a copy. Any other folder stays as it is.
+void forget_folder_without_log(const StorageOptions& options);
+
 class Holdings final : public PageStore {
  public:
   // Throws SqlError if the folder was made for another kind of node. A new page server holds every

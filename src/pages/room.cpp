@@ -65,6 +65,9 @@ Lsn Room::applied() const {
 }
 
 std::uint64_t Room::debt() const {
+  if (log_.is_in_memory()) {
+    return 0;
+  }
   constexpr auto kRelaxed = std::memory_order_relaxed;
   const std::uint64_t clean = committed_pages_.load(kRelaxed) + other_clean_pages_.load(kRelaxed);
   return (keeps_pages_ ? excess(frames_.dirtied(), clean) * kPageBytes : 0) +

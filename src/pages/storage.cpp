@@ -83,7 +83,9 @@ Storage::Storage(const StorageOptions& options)
 }
 
 void Storage::start_checkpoints(std::function<Checkpoint()> capture) {
-  checkpointer_.start(std::move(capture));
+  if (folder_.keeps_log()) {
+    checkpointer_.start(std::move(capture));
+  }
   warmer_.start();  // Replay has begun.
 }
 
@@ -93,6 +95,9 @@ void Storage::stop_checkpoints() {
 }
 
 bool Storage::checkpoint_now(Deadline deadline) {
+  if (!folder_.keeps_log()) {
+    return true;
+  }
   bool done = false;
   runtime::run_blocking(
       [&] { io::stop_node_on_failure([&] { done = checkpointer_.checkpoint_now(deadline); }); });

@@ -45,7 +45,9 @@ class Storage {
   // saved by the deadline.
   bool checkpoint_now(Deadline deadline);
   // The same while checkpoints are running, but by their thread, so the wait can be interrupted.
-  bool await_checkpoint(Deadline deadline) { return checkpointer_.await_checkpoint(deadline); }
+  bool await_checkpoint(Deadline deadline) {
+    return !folder_.keeps_log() || checkpointer_.await_checkpoint(deadline);
+  }
 
   // Reads from the disk what a start would need, apart from pages, and describes each damage.
   std::vector<std::string> check_own_files();

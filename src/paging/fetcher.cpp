@@ -27,6 +27,7 @@ constexpr Duration kLatestHedge = 100ms;
 // Scans wait long at a disk that is only busy, and asking twice would make it busier.
 constexpr Duration kLatestHedgeOfScan = 1s;
 constexpr Duration kLongestWaitForProven = 1s;  // Before a hedge to one that has not caught up.
+constexpr Duration kWaitBeforeReserve = 500ms;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kLongestAbsence = 5s;
 constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
@@ -107,6 +108,7 @@ struct Fetcher::Peer {
   std::string name;
   std::uint64_t hash_of_name = 0;
   std::uint64_t process = 0;
+  bool is_reserve = false;
   std::optional<Report> report;
   bool connected = false;
   std::size_t unsent = 0;  // Among the unanswered.
@@ -136,13 +138,14 @@ void Fetcher::set_lenders(const std::vector<Contact>& contacts) {
       return peer && peer->name == contact.name && peer->process == contact.process;
     });
     if (known != old.end()) {
-      peers_.push_back(std::move(*known));
+      peers_.emplace_back(std::move(*known))->is_reserve = contact.is_reserve;
       continue;
     }
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
     peer.name = contact.name;
     peer.hash_of_name = XXH3_64bits(contact.name.data(), contact.name.size());
     peer.process = contact.process;
+    peer.is_reserve = contact.is_reserve;
     for (const auto& earlier : old) {
       if (earlier && earlier->name == contact.name && !earlier->proven) {
         peer.failing_since = earlier->failing_since.value_or(earlier->began);
@@ -224,7 +227,7 @@ const Fetcher::Peer* Fetcher::usual_copy_of(PageId page) const {
   const Peer* usual = nullptr;
   std::uint64_t highest = 0;
   for (const auto& peer : peers_) {
-    if (peer->can_lend(page)) {
+    if (peer->can_lend(page) && !peer->is_reserve) {
       const std::array both{run, peer->hash_of_name};
       if (const std::uint64_t score = XXH3_64bits(both.data(), sizeof both); score >= highest) {
         usual = peer.get();
@@ -240,8 +243,9 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
   const bool awaits_proven =
       now < job.began + kLongestWaitForProven &&
       std::ranges::any_of(job.asked, [](const Peer* peer) { return peer->report->caught_up; });
+  const bool awaits_others = !job.asked.empty() && now < job.began + kWaitBeforeReserve;
   Peer* best = nullptr;
-  std::tuple<bool, bool, Duration> best_cost;
+  std::tuple<bool, bool, bool, Duration> best_cost;
   for (const auto& peer : peers_) {
     if (!peer->can_lend(job.loan->page) ||
         std::ranges::count(job.asked, peer.get()) + std::ranges::count(job.refused, peer.get()) >
@@ -250,13 +254,14 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
     }
     // One that has yet to hear from a primary may be of another history, and then fails the read.
     const bool is_unproven = !peer->report->caught_up;
-    if (is_unproven && awaits_proven) {
+    if ((is_unproven && awaits_proven) || (peer->is_reserve && awaits_others)) {
       continue;
     }
     const auto [latency, queued] = peer->services[raw(job.asker)];
     const Duration stuck = peer->unanswered.empty() ? Duration::zero() : now - peer->owed_since;
     const std::tuple cost(is_unproven,
                           peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
+                          peer->is_reserve,
                           std::max(latency, stuck) * (queued + kQueueThatDoubles) *
                               (peer.get() == usual ? 1 : kFactorForOtherCopies));
     if (best == nullptr || cost < best_cost) {
@@ -275,6 +280,9 @@ bool Fetcher::is_damaged_everywhere(const Job& job) const {
 
 void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
   Peer* peer = choose(*job, now);
+  if (now >= job->began + kWaitBeforeReserve || (peer != nullptr && peer->is_reserve)) {
+    needed_reserve_ = now;
+  }
   if (peer == nullptr) {
     return look_again_at(job, now + kRetryInterval);
   }

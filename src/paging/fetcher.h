@@ -33,6 +33,8 @@ struct Contact {
   std::string name;
   std::uint64_t process = 0;  // Changes when the node restarts.
   Dial dial;
+  // It is asked only for a page that the others cannot give, or have not given for a while.
+  bool is_reserve = false;
 };
 
 class Fetcher final : public pages::PageSource {
@@ -46,6 +48,8 @@ class Fetcher final : public pages::PageSource {
   Sightings sightings() const;
   bool is_idle() const;
   std::uint64_t hedges() const { return hedges_; }
+  // When a loan last waited long enough to go to a reserve, or did go to one.
+  Deadline last_need_of_reserve() const { return needed_reserve_; }
   // With the saved log up to here, every loan that has been answered can be used.
   Lsn log_for_loans() const { return log_for_loans_; }
 
@@ -84,6 +88,7 @@ class Fetcher final : public pages::PageSource {
   std::atomic<Lsn> log_for_loans_{};
   std::atomic<Lsn> pace_limit_{Lsn{UINT64_MAX}};
   std::atomic<bool> urgent_ = false;
+  std::atomic<Deadline> needed_reserve_{};
   std::atomic<std::uint64_t> hedges_ = 0;
 
   mutable SpinningMutex mutex_;

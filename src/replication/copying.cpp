@@ -11,9 +11,12 @@
 
 namespace baton::replication {
 
-std::unique_ptr<pages::FolderSource> send_copy(pages::Storage& storage, Channel& channel) {
-  auto source = std::make_unique<pages::FolderSource>(
-      storage, [&channel] { return channel.receive(after(kPatience)); });
+std::unique_ptr<pages::FolderSource> send_copy(txn::Store& store, Channel& channel, CopyFor taker) {
+  const auto hear = [&channel] { return channel.receive(after(kPatience)); };
+  const auto capture = [&store] { return store.capture_state(); };
+  auto source = taker == CopyFor::kBorrower
+                    ? std::make_unique<pages::FolderSource>(store.storage(), hear, capture)
+                    : std::make_unique<pages::FolderSource>(store.storage(), hear);
   constexpr double kLeastBytesInSecond = 16 << 20;
   io::RepairPace pace(kLeastBytesInSecond, 8 * kLeastBytesInSecond, Clock::now());
   for (std::string chunk; source->next(chunk);) {

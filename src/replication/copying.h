@@ -7,11 +7,15 @@
 #include "pages/folder_sink.h"
 #include "pages/folder_source.h"
 #include "replication/messages.h"
+#include "txn/store.h"
 
 namespace baton::replication {
 
-// What it returns keeps the log that comes after the copy.
-std::unique_ptr<pages::FolderSource> send_copy(pages::Storage& storage, Channel& channel);
+// What it returns keeps the log that comes after the copy. A borrowing replica gets only the state
+// at this node's newest position.
+enum class CopyFor : bool { kKeeper, kBorrower };
+std::unique_ptr<pages::FolderSource> send_copy(txn::Store& store, Channel& channel,
+                                               CopyFor taker = CopyFor::kKeeper);
 
 // After an answer to copy: replaces the folder, which must be closed, with the peer's.
 using WatchCopy = std::function<void(const pages::CopyProgress&)>;

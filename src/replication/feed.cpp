@@ -91,7 +91,8 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
   std::optional<Lsn> from =
       grants_copy(follower.name, request)
           ? std::nullopt
-          : start_for(request, follower.whole ? kept_log_->longest_catch_up() : kAnyBytes);
+          : start_for(request, follower.whole || follower.borrows ? kept_log_->longest_catch_up()
+                                                                  : kAnyBytes);
   std::optional<log::Hold> hold = from ? log_.hold(*from) : std::nullopt;
   const log::Mark shared = log_.mark_at(log::shared_prefix(log_.history(), request.history));
   if (request.has_folder && shared.position == request.history.end &&
@@ -119,10 +120,11 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
   }
   placement = answer.placement;
   while (!hold) {
-    spdlog::info("{} cannot catch up from the log, and copies pages", follower.name);
+    spdlog::info("{} cannot catch up from the log, and {}", follower.name,
+                 follower.borrows ? "starts at its end" : "copies pages");
     answer.copy = true;
     send(channel, answer);
-    const auto copied = send_copy(store_.storage(), channel);
+    const auto copied = send_copy(store_, channel, CopyFor{follower.borrows});
     from = start_for(Request::read(channel.receive(after(kPatience))), kAnyBytes);
     hold = from ? log_.hold(*from) : std::nullopt;
     answer.shared = from ? log_.mark_at(*from) : log::Mark{};

@@ -75,6 +75,9 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
     }
   };
   while (true) {
+    while (!log_.await_room(after(kReportInterval))) {
+      report();  // It throws once the channel is closed.
+    }
     const Batch batch = Batch::read(channel.receive(after(silence), report_if_due));
     set_synchronous(batch.synchronous);
     take(batch, place.placement);
@@ -159,7 +162,7 @@ void Follower::report() {
                                 .stamp = {uplink.placement, ++sequence_},
                                 .xmin = store_.oldest_xmin(),
                                 .ticket = ticket,
-                                .oldest = log_.oldest(),
+                                .oldest = log_.oldest_to_offer(),
                                 .durable = report.durable,
                                 .appended = log_.appended(),
                                 .replayed = store_.published(),

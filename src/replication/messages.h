@@ -41,6 +41,7 @@ struct Peer {
   // Only the primary knows these two.
   bool may_vote = whole;
   std::string zone{};
+  bool borrows = false;  // It keeps no pages, and only its newest log. It is not whole.
 };
 
 struct Request {

@@ -13,23 +13,26 @@ Relay::Relay(txn::Store& store, std::string name, std::function<void()> hurry)
       hurry_(std::move(hurry)),
       streams_(store.log(), *this) {}
 
-void Relay::serve(const std::string& follower, Channel& channel) {
-  streams_.serve(follower, channel, [&] { return agree(follower, channel); });
+void Relay::serve(const Peer& follower, Channel& channel) {
+  streams_.serve(follower.name, channel, [&] { return agree(follower, channel); });
 }
 
 // The follower has cut its log as the primary told it, but it may be ahead of ours. So the two
 // are compared once ours has got there.
-std::optional<Streams::Start> Relay::agree(const std::string& follower, Channel& channel) {
+std::optional<Streams::Start> Relay::agree(const Peer& follower, Channel& channel) {
   Request request = Request::read(channel.receive(after(kPatience)));
-  if (!(request.guest ? streams_.seat(follower, Seat::kGuest, kGuests)
-                      : streams_.seat(follower, Seat::kChild, kFanOut))) {
+  if (!(request.guest ? streams_.seat(follower.name, Seat::kGuest, kGuests)
+                      : streams_.seat(follower.name, Seat::kChild, kFanOut))) {
+    return std::nullopt;
+  }
+  if (store_.log().is_in_memory() && !follower.borrows) {  // The primary meant an earlier process.
     return std::nullopt;
   }
   std::unique_ptr<pages::FolderSource> copied;
   if (!request.has_folder) {
-    spdlog::info("{} copies this node's pages", follower);
+    spdlog::info("{} copies this node's {}", follower.name, follower.borrows ? "state" : "pages");
     send(channel, Answer{.copy = true});
-    copied = send_copy(store_.storage(), channel);
+    copied = send_copy(store_, channel, CopyFor{follower.borrows});
     request = Request::read(channel.receive(after(kPatience)));
   }
   const Lsn from = request.history.end;

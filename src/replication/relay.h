@@ -28,7 +28,7 @@ class Relay : private Streams::Source {
   ~Relay() override { close(); }
 
   // Serves a follower that the primary has sent here, until its connection ends.
-  void serve(const std::string& follower, Channel& channel);
+  void serve(const Peer& follower, Channel& channel);
   // Ends every serve(), now and later. After this the store is not touched.
   void close() { streams_.close(); }
 
@@ -48,7 +48,7 @@ class Relay : private Streams::Source {
   void hear(std::vector<Standing> standings) override;
   Health health(Deadline now) override;
   void describe_pulse(Batch& batch, Deadline now) override;
-  std::optional<Streams::Start> agree(const std::string& follower, Channel& channel);
+  std::optional<Streams::Start> agree(const Peer& follower, Channel& channel);
 
   txn::Store& store_;
   const std::string name_;

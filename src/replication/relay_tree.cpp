@@ -27,6 +27,8 @@ bool is_near_enough(const Peer& source, const Peer& replica) {
   return source.may_vote || !replica.may_vote;
 }
 
+bool is_page_server(const Peer& peer) { return !peer.whole && !peer.borrows; }
+
 }  // namespace
 
 std::optional<RelayTree::Place> RelayTree::place(const Peer& replica, std::optional<Lsn> from,
@@ -160,6 +162,13 @@ void RelayTree::take_out(Node& node) {
 std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::optional<Lsn> from,
                                                    const Primary& primary, Deadline now) {
   const bool primary_has_room = primary.guests < kGuests;
+  if (!from && node.peer.borrows) {  // It starts wherever its parent is.
+    std::optional<Choice> choice = choose(node, Lsn{UINT64_MAX}, primary, now);
+    if (choice) {
+      choice->copy = true;
+    }
+    return choice;
+  }
   if (!from && !node.peer.whole) {
     return Choice{.copy = true, .guest = true};
   }
@@ -183,6 +192,9 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
     // its zone's vote.
     const bool is_abroad = !node.peer.zone.empty() && parent->peer.zone != node.peer.zone;
     return Choice{.parent = parent, .guest = is_abroad && node.peer.may_vote};
+  }
+  if (Node* host = node.peer.borrows ? choose_host(node, *from, now) : nullptr) {
+    return Choice{.parent = host, .guest = true};
   }
   // Either no relay has its log, or none has room yet. It need not wait if the primary has room.
   if (primary_keeps_it && primary_has_room) {
@@ -224,6 +236,25 @@ std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool
   return Choice{.parent = best, .copy = true, .guest = true};
 }
 
+// Borrowing replicas keep little log, so one that has fallen behind them catches up as a guest of
+// any node that has the log on its disk.
+RelayTree::Node* RelayTree::choose_host(const Node& node, Lsn from, Deadline now) {
+  const auto cost = [&](const Node& each) {
+    return std::tuple(std::ranges::count(node.failed_parents, &each), is_voter(each),
+                      each.peer.zone != node.peer.zone, each.standing->guests + each.guests_sent);
+  };
+  Node* best = nullptr;
+  for (auto& [name, each] : nodes_) {
+    const std::optional<Path> path = path_to(each, now);
+    if (path && !path->lags && !each.peer.borrows && each.standing->oldest <= from &&
+        each.standing->guests + each.guests_sent < kGuests &&
+        (best == nullptr || cost(each) < cost(*best))) {
+      best = &each;
+    }
+  }
+  return best;
+}
+
 bool RelayTree::is_root(const Node& node, Deadline now) const {
   return node.parent == nullptr && now < node.present_until && !node.guest && !is_voter(node);
 }
@@ -234,7 +265,7 @@ RelayTree::Roots RelayTree::count_roots(const Peer& like, Deadline now) const {
     if (each.peer.zone != like.zone) {
       roots.wanted = 1;
     } else if (each.peer.whole == like.whole && each.peer.may_vote == like.may_vote &&
-               is_root(each, now)) {
+               each.peer.borrows == like.borrows && is_root(each, now)) {
       ++roots.all;
       roots.healthy += now < each.healthy_until ? 1 : 0;
     }
@@ -273,7 +304,8 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
   std::tuple<std::ptrdiff_t, bool, bool, bool, bool, std::size_t, std::size_t> least;
   for (auto& [name, each] : nodes_) {
     const std::optional<Path> path = path_to(each, now);
-    const std::size_t most = node.peer.whole && each.peer.whole ? kFanOut : kPageServerFanOut;
+    const std::size_t most =
+        is_page_server(node.peer) || is_page_server(each.peer) ? kPageServerFanOut : kFanOut;
     if (!path || each.children >= most || each.standing->oldest > from || !may_feed(each, node)) {
       continue;
     }
@@ -299,8 +331,10 @@ bool RelayTree::neighbour_is_arriving(const Node& node, Deadline now) const {
   });
 }
 
+// One that is not whole feeds only its own kind.
 bool RelayTree::may_feed(const Node& parent, const Node& child) const {
-  return !is_voter(parent) && (parent.peer.whole || !child.peer.whole) &&
+  const bool is_alike = !child.peer.whole && parent.peer.borrows == child.peer.borrows;
+  return !is_voter(parent) && (parent.peer.whole || is_alike) &&
          is_near_enough(parent.peer, child.peer);
 }
 

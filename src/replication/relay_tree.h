@@ -121,6 +121,7 @@ class RelayTree {
   std::optional<Choice> choose(const Node& node, std::optional<Lsn> from, const Primary& primary,
                                Deadline now);
   std::optional<Choice> choose_source(const Node& node, bool primary_has_room, Deadline now);
+  Node* choose_host(const Node& node, Lsn from, Deadline now);
   bool is_root(const Node& node, Deadline now) const;
   // Those of that replica's kind and zone.
   Roots count_roots(const Peer& like, Deadline now) const;

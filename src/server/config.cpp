@@ -321,6 +321,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.flag("page_server", config.page_server);
   top.text("zone", config.zone);
   top.flag("never_votes", config.never_votes);
+  top.flag("borrowing", config.borrowing);
   config.trusts_network = top.is_false("tls");
   config.tls = read_tls_files(top, "tls", folder);
   if (auto inner = top.table("cluster")) {
@@ -403,6 +404,9 @@ void validate(const Config& config) {
     require_name(config.zone, "zone");
   }
   require(!config.never_votes || config.cluster, "never_votes", "false on a standalone node");
+  require(!config.borrowing || (config.cluster && !config.page_server &&
+                                std::ranges::count(config.cluster->first_voters, config.name) == 0),
+          "borrowing", "false on a standalone node, a page server or one of cluster.first_voters");
   validate_encryption(config);
 }
 
@@ -510,6 +514,9 @@ void write_config(const Config& config, const fs::path& file) {
   }
   if (config.pin_workers) {
     table.insert("pin_workers", true);
+  }
+  if (config.borrowing) {
+    table.insert("borrowing", true);
   }
   if (config.never_votes) {
     table.insert("never_votes", true);

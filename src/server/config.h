@@ -68,6 +68,8 @@ struct Config {
   bool page_server = false;  // A role, in a cluster that has cluster::Settings::page_copies.
   std::string zone;  // What can fail together, such as a rack or a data centre. Empty if unknown.
   bool never_votes = false;
+  // A role: a replica that keeps neither pages nor log, and so cannot replace a voter.
+  bool borrowing = false;
   std::optional<cluster::Settings> cluster;  // Without it the node is standalone.
 };
 

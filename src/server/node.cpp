@@ -164,7 +164,7 @@ class SqlDoor : public cluster::Door {
   }
   void start_archiving(txn::Store& store) override {
     const std::scoped_lock lock(mutex_);
-    if (!archiver_) {
+    if (!archiver_ && !store.log().is_in_memory()) {
       archiver_ = std::make_unique<Archiver>(store, archive_, keeper_);
     }
   }
@@ -359,6 +359,7 @@ void run_node(const Config& config) {
                         .page_server = config.page_server,
                         .zone = config.zone,
                         .never_votes = config.never_votes,
+                        .borrows = config.borrowing,
                         .password_verifier = config.password_verifier,
                         .cores = std::min(worker_count(config), runtime::allowed_cores())},
                        door, [&](const std::string& why) { ending.fail(why); });

@@ -241,7 +241,8 @@ class Recovery {
     const cluster::Tip before = voters_.front().tip();
     for (const bool copies : {false, true}) {
       for (const std::string& donor : ahead()) {
-        if (contains(ahead(), donor) && (!copies || !contents_.members.at(donor).page_server)) {
+        if (contains(ahead(), donor) && (!copies || (!contents_.members.at(donor).page_server &&
+                                                     !contents_.members.at(donor).borrows))) {
           fetch((copies ? voters_.back() : voters_.front()).name, donor, copies);
         }
         if (voters_.front().tip() > before) {

@@ -50,6 +50,15 @@ std::string checked(const std::string& name) {
   return name;
 }
 
+txn::Slots& slots_to_read(txn::Store& store) {
+  if (store.log().is_in_memory()) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "a borrowing replica keeps no log, so it cannot serve a replication slot")
+        .with_hint("Connect to the primary, or to another replica.");
+  }
+  return store.slots();
+}
+
 // A replica obeys a cancel only until its request leaves.
 bool was_not_sent(txn::Store& store, const SqlError& error) {
   return error.state == sqlstate::kQueryCanceled && !store.is_primary();
@@ -189,7 +198,7 @@ SlotClaim::SlotClaim(SlotUser& user, const std::string& name, const ConsumersWor
 
 SlotClaim::SlotClaim(SlotUser& user, txn::SlotRequest first)
     : user_(user),
-      slots_(user.store_.slots()),
+      slots_(slots_to_read(user.store_)),
       pid_(user.pid_),
       saved_in_time_(user.store_.log().saved()),
       loss_(first.loss.emplace(txn::epoch_of_last_loss(user.store_.log()))),

@@ -110,6 +110,7 @@ std::size_t Replay::apply_some(std::span<const log::Record> records) {
   } while (++applied < records.size() && !room.must_wait());
   core_.order.publish(snapshot_);
   room.note_replayed(records[applied - 1].end);
+  core_.log.note_replayed(records[applied - 1].end);
   position_.advance(raw(records[applied - 1].end));
   return applied;
 }

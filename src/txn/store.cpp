@@ -195,6 +195,10 @@ pages::Checkpoint Store::capture_checkpoint() {
   log().give_room(core_->options.storage.checkpoint_log_bytes / 2);
   ++checkpoints_begun_;
   core_->slots.enforce_limit();
+  return capture_state();
+}
+
+pages::Checkpoint Store::capture_state() {
   const std::scoped_lock lock(role_mutex_);
   if (!is_primary()) {
     return replay_->checkpoint();

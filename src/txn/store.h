@@ -74,6 +74,9 @@ class Store {
   static std::unique_ptr<Store> open_standalone(const StoreOptions& options);
 
   pages::Storage& storage();
+  // Where replay could start on pages that are at least as new as this node's are now. On a primary
+  // that position may not be saved yet.
+  pages::Checkpoint capture_state();
   log::Log& log();
   Slots& slots();
   KeptSnapshots& kept();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <future>
+#include <span>
 #include <thread>
 
 #include "base/error.h"
@@ -28,7 +29,8 @@ class Storm {
     kHaveZones,
     kAreUpgraded,
     kGetSlow,
-    kFallSick
+    kFallSick,
+    kBorrow
   };
 
   Storm(World& world, Counts& counts, Machines machines)
@@ -305,7 +307,11 @@ std::string describe(const World& world) {
 // Returns what went wrong, or nothing.
 std::string run_seed(std::uint64_t seed, Counts& counts, Storm::Machines machines,
                      World::Bug bug = World::Bug::kNone) {
-  World world(seed, 3 + seed % 3);
+  const std::size_t keepers = 3 + seed % 3;
+  World world(seed, keepers + (machines == Storm::Machines::kBorrow ? 2 : 0));
+  for (Machine& machine : std::span(world.machines).subspan(keepers)) {
+    machine.borrows = true;
+  }
   world.bug = bug;
   world.skipping_ids = machines == Storm::Machines::kSkipIds;
   for (const Machine& machine : world.machines) {
@@ -406,6 +412,16 @@ TEST(Simulation, NorDoesAPrimaryThatHandsOverBecauseItIsSlow) {
 
 TEST(Simulation, NorDoesOneThatLosesPacketsOrIsShortOfCpu) {
   run_seeds(seed_count() / 8, Storm::Machines::kFallSick);
+}
+
+TEST(Simulation, NorDoReplicasThatForgetTheirLogAtEveryStart) {
+  run_seeds(seed_count() / 4, Storm::Machines::kBorrow);
+}
+
+TEST(Simulation, CatchesABorrowingReplicaThatIsGivenAVote) {
+  const std::string found =
+      first_violation(Storm::Machines::kBorrow, World::Bug::kLetBorrowersVote);
+  EXPECT_NE(found.find("keeps no log"), std::string::npos) << found;
 }
 
 TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {

@@ -49,7 +49,9 @@ def test_promises_hold_through_faults(build, tmp_path, seed, faults):
     (3, 6, ["--nodes=6", "--tls"], "kill_relay,kill_primary,pause_relay"),
     (4, 7, ["--nodes=4", "--page-servers=3", "--memory=32MB"],
      "empty_disk_pages,kill_primary,old_disk_pages"),
-], ids=["relay_tree", "page_servers"])
+    (11, 7, ["--nodes=4", "--borrowers=3", "--memory=32MB"],
+     "kill_borrower,outrun_borrower,lose_borrower_and_primary,empty_disk_sync"),
+], ids=["relay_tree", "page_servers", "borrowers"])
 def test_streams_constraints_and_grants_hold_in_each_mode(build, tmp_path, seed, processes, mode,
                                                           faults):
     out = tmp_path / "history"

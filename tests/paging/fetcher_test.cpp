@@ -114,6 +114,27 @@ TEST_F(Fetching, OnlyHoldersAreAskedAndARefusalGoesOnToTheNext) {
   EXPECT_EQ(other.questions(), 0);
 }
 
+TEST_F(Fetching, AReserveIsAskedOnlyForWhatTheOthersDoNotGive) {
+  const FakeLender silent("silent", std::nullopt, pages::only(1));
+  const FakeLender usual("usual", Answer::Kind::kPage, pages::only(0));
+  const FakeLender reserve("reserve", Answer::Kind::kPage);
+  Contact last = reserve.contact();
+  last.is_reserve = true;
+  connect({last, silent.contact(), usual.contact()});
+  for (std::uint64_t run = 0; run < 5000; ++run) {
+    if (const PageId page{run * pages::kPagesInRun}; pages::shard_of(page) == 0) {
+      ASSERT_EQ(fetch(page), "usual");
+    }
+  }
+  PageId unanswered{};
+  while (pages::shard_of(unanswered) != 1) {
+    unanswered = successor(unanswered);
+  }
+  const Deadline asked = Clock::now();
+  EXPECT_EQ(fetch(unanswered), "reserve");
+  EXPECT_GE(fetcher_.last_need_of_reserve(), asked + 500ms);
+}
+
 TEST_F(Fetching, ARestartEndsNoStallUntilTheServerIsLevel) {
   const FakeLender lender("looping", Answer::Kind::kPage);
   Contact contact = lender.contact();

@@ -100,6 +100,54 @@ class Placing : public testing::Test {
   std::map<std::string, Replica> replicas;
 };
 
+class PlacingBorrowers : public Placing {
+ protected:
+  Replica& add_borrower(const std::string& name) {
+    Replica& replica = add(name);
+    replica.peer.whole = replica.peer.may_vote = false;
+    replica.peer.borrows = true;
+    replica.oldest = kRecent;
+    return replica;
+  }
+  void join_borrowers(int count) {
+    for (int each = 0; each < count; ++each) {
+      Replica& replica = add_borrower(fmt::format("b{}", each));
+      ASSERT_TRUE(ask(replica, std::nullopt));
+      EXPECT_TRUE(replica.place->copy && !replica.place->guest);
+      report(replica);
+    }
+  }
+};
+
+TEST_F(PlacingBorrowers, TheyStartAtTheirParentsAndFeedNoOtherKind) {
+  join_borrowers(140);
+  expect_sound_tree(3);
+  for (int each = 0; each < 12; ++each) {
+    Replica& other = add(fmt::format("o{}", each));
+    other.peer.may_vote = false;
+    other.peer.whole = each % 2 == 0;
+    ASSERT_TRUE(ask(other));
+    EXPECT_FALSE(other.place->relay.borrows);
+    report(other);
+  }
+  Replica& empty = add("empty");
+  empty.peer.may_vote = false;
+  ASSERT_TRUE(ask(empty, std::nullopt));
+  EXPECT_TRUE(empty.place->relay.whole && !empty.place->relay.name.empty());
+}
+
+TEST_F(PlacingBorrowers, OneThatIsBehindThemAllCatchesUpFromALogOnDiskAndSparesThePrimary) {
+  tree.set_voters({"voter"});
+  join("voter");
+  join_borrowers(3);
+  for (const auto& [name, host] : {std::pair{"x", "voter"}, {"y", "voter"}, {"z", ""}}) {
+    Replica& late = add_borrower(name);
+    ASSERT_TRUE(ask(late, kOld));
+    EXPECT_TRUE(late.place->guest && !late.place->copy);
+    EXPECT_EQ(late.place->relay.name, host);
+  }
+}
+
 TEST_F(Placing, ARelayIsSlowOnlyIfItsOwnRoundTripsHaveStayedLong) {
   using Names = std::vector<std::string>;
   join_many(1, 3);

@@ -174,7 +174,7 @@ class TestNode {
     if (as_primary) {
       as_primary->serve(peer, channel);
     } else if (as_relay) {
-      as_relay->serve(name, channel);
+      as_relay->serve(peer, channel);
     }
   }
   void connect(std::uint16_t port) {

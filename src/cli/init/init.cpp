@@ -30,6 +30,7 @@ struct Machine {
   std::string host;
   bool page_server = false;
   bool never_votes = false;
+  bool borrowing = false;  // Then it never votes either.
   std::string zone{};
 };
 
@@ -80,6 +81,10 @@ std::vector<Machine> parse_machines(const InitOptions& options) {
   }
   for (const std::string& name : options.never_voting) {
     named(name, "replica").never_votes = true;
+  }
+  for (const std::string& name : options.borrowing) {
+    Machine& machine = named(name, "replica");
+    machine.borrowing = machine.never_votes = true;
   }
   for (const std::string& word : options.zones) {
     const std::size_t equals = word.find('=');
@@ -151,7 +156,8 @@ server::Config config_of(const Machine& machine, server::Config like, const fs::
   like.name = machine.name;
   like.host = machine.host;
   like.page_server = machine.page_server;
-  like.never_votes = machine.never_votes;
+  like.never_votes = machine.never_votes && !machine.borrowing;
+  like.borrowing = machine.borrowing;
   like.zone = machine.zone;
   like.tls = kIssuedFiles;
   if (like.cluster) {

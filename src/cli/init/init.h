@@ -20,6 +20,7 @@ struct InitOptions {
   std::vector<std::string> page_servers;  // The names of some of those.
   std::vector<std::string> zones;         // Each is NAME=ZONE.
   std::vector<std::string> never_voting;
+  std::vector<std::string> borrowing;
   // The rest count only the first time.
   std::string name = "baton";
   std::uint16_t port = 5432;       // Peers use the next one, and monitoring the one after.

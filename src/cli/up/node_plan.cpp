@@ -25,6 +25,25 @@ std::size_t count_page_servers(const std::vector<server::Config>& nodes) {
   return std::ranges::count(nodes, true, &server::Config::page_server);
 }
 
+std::size_t count_borrowers(const std::vector<server::Config>& nodes) {
+  return std::ranges::count(nodes, true, &server::Config::borrowing);
+}
+
+// How many to add, after the new page servers.
+std::size_t count_new_borrowers(const std::vector<server::Config>& nodes,
+                                const UpOptions& options) {
+  const std::size_t known = count_borrowers(nodes);
+  const std::size_t wanted = options.borrowing_replicas.value_or(known);
+  if (wanted > 0 && !nodes.front().cluster) {
+    throw std::runtime_error("borrowing replicas need a cluster with at least one other replica");
+  }
+  if (wanted < known) {
+    throw std::runtime_error(
+        fmt::format("this cluster has {} borrowing replicas; start at least as many", known));
+  }
+  return wanted - known;
+}
+
 // How many to add, after all the nodes that there are.
 std::size_t count_new_page_servers(const std::vector<server::Config>& nodes,
                                    const UpOptions& options) {
@@ -45,9 +64,10 @@ std::size_t count_new_page_servers(const std::vector<server::Config>& nodes,
 
 std::size_t count_replicas(const std::vector<server::Config>& nodes, const UpOptions& options) {
   const server::Config& first = nodes.front();
-  const std::size_t known = std::max(nodes.size() - count_page_servers(nodes),
-                                     first.cluster ? first.cluster->first_voters.size() : 1) -
-                            1;
+  const std::size_t known =
+      std::max(nodes.size() - count_page_servers(nodes) - count_borrowers(nodes),
+               first.cluster ? first.cluster->first_voters.size() : 1) -
+      1;
   const std::size_t replicas = options.replicas.value_or(known);
   if (replicas < known) {
     throw std::runtime_error(fmt::format(
@@ -98,8 +118,12 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
                                        const UpOptions& options) {
   const std::size_t replicas = count_replicas(nodes, options);
   const std::size_t existing = nodes.size();
-  const std::size_t first_new_page_server = replicas + 1 + count_page_servers(nodes);
-  const std::size_t count = first_new_page_server + count_new_page_servers(nodes, options);
+  const std::size_t first_new_page_server =
+      replicas + 1 + count_page_servers(nodes) + count_borrowers(nodes);
+  const std::size_t first_new_borrower =
+      first_new_page_server + count_new_page_servers(nodes, options);
+  const std::size_t count = first_new_borrower + count_new_borrowers(nodes, options);
+  const std::size_t readers = replicas + count_borrowers(nodes) + count - first_new_borrower;
   const std::size_t port = options.port.value_or(nodes.front().port);
   const std::size_t http_port = options.http_port.value_or(nodes.front().http_port);
   if (std::max(port, http_port) + count - 1 > std::numeric_limits<std::uint16_t>::max()) {
@@ -135,13 +159,14 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
     if (i >= existing) {
       node.peer_port = 0;
       node.pin_workers = false;
-      node.page_server = i >= first_new_page_server;
+      node.borrowing = i >= first_new_borrower;
+      node.page_server = i >= first_new_page_server && !node.borrowing;
     }
     if (node.page_server && options.page_server_memory_bytes) {
       node.memory_bytes = options.page_server_memory_bytes;
     }
     if (i >= existing || !options.replica_cores.empty()) {
-      node.workers = share_of_cores(options.replica_cores, replicas);
+      node.workers = share_of_cores(options.replica_cores, readers);
     }
     node.workers = options.replica_workers.value_or(node.workers);
   }

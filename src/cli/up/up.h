@@ -12,6 +12,7 @@ namespace baton::cli {
 struct UpOptions {
   std::filesystem::path folder;
   std::optional<std::size_t> replicas;
+  std::optional<std::size_t> borrowing_replicas;  // Besides those.
   // Why page servers, HTTP and TLS are off by default: cluster/settings.h and server/config.h.
   std::optional<std::size_t> page_servers;
   std::optional<unsigned> page_copies;

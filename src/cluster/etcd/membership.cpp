@@ -204,11 +204,19 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
 
 void Membership::require_fit_for_role(const Record& record) const {
   require_supported(record.version);
+  // An earlier release would have other nodes copy it, and could not start it without a copy.
+  if (constexpr ClusterVersion kLeast{6};
+      peers_.self().borrows && record.revision != 0 && record.version < kLeast) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "a borrowing replica needs cluster version {}, and this cluster has {}; finish "
+                   "its upgrade first",
+                   raw(kLeast), raw(record.version));
+  }
   if (peers_.self().never_votes && contains(record.voters, peers_.self().name)) {
-    throw SqlError(sqlstate::kConfigFileError,
-                   "{} is a voter, but has never_votes; leave it stopped until a replica has taken "
-                   "its place",
-                   peers_.self().name);
+    throw SqlError(
+        sqlstate::kConfigFileError,
+        "{} is a voter, but has {}; leave it stopped until a replica has taken its place",
+        peers_.self().name, peers_.self().borrows ? "borrowing" : "never_votes");
   }
   if (peers_.self().page_server && contains(record.voters, peers_.self().name)) {
     throw SqlError(sqlstate::kConfigFileError,

@@ -37,6 +37,7 @@ struct Member {
   std::string zone;
   bool never_votes = false;
   ClusterVersion newest_version = kFirstClusterVersion;  // That its release works in.
+  bool borrows = false;  // It keeps neither pages nor log, and never votes.
 
   bool may_vote() const { return !page_server && !never_votes; }
   bool operator==(const Member&) const = default;

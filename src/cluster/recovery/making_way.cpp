@@ -27,7 +27,7 @@ DataFacts::Copy facts_for_copy(const StoreKeeper& keeper) {
 Verdict judge_data(const StoreKeeper& keeper, DataFacts facts) {
   facts.is_disowned = keeper.is_disowned();
   // Measuring a large folder would delay every failover.
-  facts.lacks_room = fate_of(facts).fate == Fate::kSetAside &&
+  facts.lacks_room = keeper.storage_options().keeps_log && fate_of(facts).fate == Fate::kSetAside &&
                      !has_room_to_set_aside(keeper.storage_options().dir);
   return fate_of(facts);
 }
@@ -36,6 +36,9 @@ void make_way_for_copy(StoreKeeper& keeper, const Verdict& verdict) {
   CHECK(verdict.allows_copy(), "a copy would erase data that must be kept");
   const pages::StorageOptions& folder = keeper.storage_options();
   keeper.close_for_new_data();
+  if (!folder.keeps_log) {  // Its folder has nothing to keep.
+    return;
+  }
   if (verdict.fate == Fate::kSetAside) {
     spdlog::warn("the {} are kept in {}",
                  keeper.is_disowned() ? "rows that differed"

@@ -73,7 +73,7 @@ void donate(txn::Store& store, bool can_be_copied, Lsn parted_at, replication::C
   }
   channel.send(to_text(offer), after(kPatience));
   if (offer.gift == Gift::kCopy) {
-    replication::send_copy(store.storage(), channel);
+    replication::send_copy(store, channel);
   }
   for (bool more = offer.gift == Gift::kLog; more;) {
     const std::string records = offer.from < log.saved() ? log.lend(offer.from, history) : "";
@@ -131,7 +131,8 @@ void extend_saved_log(log::Log& log, const IsUnwanted& is_unwanted, Deadline unt
   Lsn end = log.saved();
   channel.send(to_text(Plea{.history = log.history().before(end), .saved = end}), until);
   const Offer offer = json::parse(channel.receive(until));
-  if (offer.gift != Gift::kLog || offer.from != end || log.contradicts({end, offer.checksum})) {
+  if (offer.gift != Gift::kLog || offer.from != end || log.contradicts({end, offer.checksum}) ||
+      !log.await_room(until)) {
     return;
   }
   do {
@@ -146,7 +147,7 @@ void extend_saved_log(log::Log& log, const IsUnwanted& is_unwanted, Deadline unt
     }
     end = end + records.size();
     log.follow_saved(end);
-  } while (Clock::now() < until);
+  } while (Clock::now() < until && log.await_room(until));
 }
 
 }  // namespace baton::cluster

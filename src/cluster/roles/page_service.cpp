@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/json.h"
+#include "cluster/roles/lenders.h"
 #include "paging/shard_copy.h"
 
 namespace baton::paging {
@@ -32,7 +33,7 @@ constexpr unsigned kShardsAtOnce = 8;
 constexpr std::uint64_t kMostLogLeftWithServers = 64 << 20;
 
 Keeping keeping_of(const Settings& settings, const Member& self) {
-  if (settings.page_copies == 0) {
+  if (settings.page_copies == 0 && !self.borrows) {
     return Keeping::kEverything;
   }
   return self.page_server ? Keeping::kShards : Keeping::kNothing;
@@ -89,6 +90,7 @@ PageService::~PageService() { detach(); }
 
 void PageService::configure(pages::StorageOptions& options) {
   options.keeping = keeping_;
+  options.keeps_log = !peers_.self().borrows;
   options.peers = &fetcher_;
 }
 
@@ -116,9 +118,11 @@ void PageService::detach() {
   fetcher_.set_pace_limit(Lsn{UINT64_MAX});
 }
 
-void PageService::set_voters(const Names& voters) {
+void PageService::set_roles(const std::string& primary, const Names& voters) {
   const ThreadLock lock(mutex_);
+  primary_ = primary;
   voters_ = voters;
+  has_new_roles_ = true;
 }
 
 bool PageService::may_discard(txn::Store* store, Holders least) {
@@ -138,14 +142,16 @@ std::optional<Member> PageService::find_log_donor(Lsn saved) const {
   if (keeping_ != Keeping::kNothing) {
     return std::nullopt;
   }
-  const paging::Placement now = placement();
+  ThreadLock lock(mutex_);
+  const std::vector<Member> lenders = lenders_;
+  lock.unlock();
   std::optional<Member> donor;
   Lsn best = has_loan_beyond(saved) ? saved : saved + kMostLogLeftWithServers;
   for (const auto& [name, seen] : fetcher_.sightings()) {
-    if (const paging::Server* server = now.find(name);
-        server != nullptr && seen.connected && seen.report && seen.report->replayed > best) {
+    if (const auto lender = std::ranges::find(lenders, name, &Member::name);
+        lender != lenders.end() && seen.connected && seen.report && seen.report->replayed > best) {
       best = seen.report->replayed;
-      donor = as_member(*server);
+      donor = *lender;
     }
   }
   return donor;
@@ -182,6 +188,10 @@ void PageService::describe(txn::Store& store, NodeStatus& status) const {
   // A borrowed page can wait for a primary, and `baton recover` needs a status when there is none.
   describe_horizon(store, status, txn::Store::Count::kRough);
   const paging::Sightings seen = fetcher_.sightings();
+  if (settings_.page_copies == 0) {
+    return status.mention(held_beyond(seen, Lsn{}) != ShardSet::kAll,
+                          "no node that lends it pages is within reach");
+  }
   if (const unsigned few = count(short_of_copies(seen, settings_.page_copies, status.saved));
       few != 0 && status.unprotected.empty()) {
     status.unprotected = fmt::format("{} shards are on fewer than {} working page servers", few,
@@ -245,6 +255,9 @@ void PageService::watch(const std::stop_token& stop) {
   if (keeping_ == Keeping::kEverything) {
     return call_voters(stop);
   }
+  if (settings_.page_copies == 0) {
+    return call_full_copies(stop);
+  }
   {
     ThreadLock lock(mutex_);  // Until then, the folder may prove to be another cluster's.
     changed_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return belongs_; });
@@ -280,6 +293,35 @@ void PageService::call_voters(const std::stop_token& stop) {
   }
 }
 
+// There may be a thousand borrowers, so a reserve is spared even their lines until it is needed.
+void PageService::call_full_copies(const std::stop_token& stop) {
+  Lenders chosen;
+  do {
+    ThreadLock lock(mutex_);
+    const bool chooses = std::exchange(has_new_roles_, false);
+    const std::string primary = primary_;
+    const Names voters = voters_;
+    lock.unlock();
+    if (chooses) {
+      chosen = choose_lenders(peers_.self(), peers_.members(), primary, voters);
+    }
+    std::vector<Member> lenders = chosen.usual;
+    if (const Deadline needed = fetcher_.last_need_of_reserve();
+        needed != Deadline{} && Clock::now() < needed + kLinesLinger) {
+      lenders.insert(lenders.end(), chosen.reserve.begin(), chosen.reserve.end());
+    }
+    std::vector<paging::Contact> contacts;
+    contacts.reserve(lenders.size());
+    for (const Member& each : lenders) {
+      contacts.push_back(
+          {each.name, raw(each.incarnation), dial(each), contacts.size() >= chosen.usual.size()});
+    }
+    fetcher_.set_lenders(contacts);
+    lock.lock();
+    lenders_ = std::move(lenders);
+  } while (pause(stop, kBusyStep));
+}
+
 // Returns how long to wait before the next look.
 Duration PageService::follow_placement(EtcdRegistry& registry) {
   const std::string cluster = folder_.cluster_id();
@@ -301,13 +343,16 @@ Duration PageService::follow_placement(EtcdRegistry& registry) {
   newest_ = next;
   memory_.keep_placement(entry.value);
   std::vector<paging::Contact> contacts;
+  std::vector<Member> lenders;
   for (const paging::Server& server : next.servers) {
     if (server.name != peers_.self().name) {
+      lenders.push_back(as_member(server));
       contacts.push_back({server.name, server.process, dial(as_member(server))});
     }
   }
   fetcher_.set_lenders(contacts);
   const ThreadLock lock(mutex_);
+  lenders_ = std::move(lenders);
   const bool changed = std::exchange(placement_, next) != next;
   if (changed || next.servers.empty()) {
     return kBusyStep;

@@ -1,9 +1,10 @@
 // One node's part in lending and borrowing pages, through any number of stores. Thread-safe.
 //
 // Every node lends. One that stores every page borrows only to repair damage, from the voters, and
-// has lines to them only meanwhile. In a cluster with page servers every node has a line to each
-// server in the placement, the primary keeps the placement up to date, and the servers obey it.
-// Every folder remembers it, and whoever finds an older one in etcd mends that before using it.
+// has lines to them only meanwhile. A borrowing replica has lines to a few of those (lenders.h). In
+// a cluster with page servers every node has a line to each server in the placement, the primary
+// keeps the placement up to date, and the servers obey it. Every folder remembers it, and whoever
+// finds an older one in etcd mends that before using it.
 #pragma once
 
 #include <atomic>
@@ -40,7 +41,7 @@ class PageService {
   void attach(txn::Store& store);
   void detach();
 
-  void set_voters(const Names& voters);
+  void set_roles(const std::string& primary, const Names& voters);
   void set_caught_up(bool caught_up) { caught_up_ = caught_up; }
   // Which other servers count. Two that are level could each count on the other, so kLevel is for a
   // caller that has ruled that out.
@@ -48,7 +49,7 @@ class PageService {
   // False for a page server whose folder may be all that is left of some shard. `store` is null
   // if the folder does not open. Call only once a primary has answered.
   bool may_discard(txn::Store* store, Holders least = Holders::kAhead);
-  // For a node that keeps no pages and gets no log, which is saved up to there: a page server to
+  // For a node that keeps no pages and gets no log, which is saved up to there: a lender to
   // take more from, if a loan is waiting for that or it might soon be gone.
   std::optional<Member> find_log_donor(Lsn saved) const;
   bool has_loan_beyond(Lsn saved) const { return fetcher_.log_for_loans() > saved; }
@@ -66,6 +67,7 @@ class PageService {
   // The thread that keeps lines to the right nodes, and talks to etcd.
   void watch(const std::stop_token& stop);
   void call_voters(const std::stop_token& stop);
+  void call_full_copies(const std::stop_token& stop);
   Duration follow_placement(EtcdRegistry& registry);
   paging::Placement revise(const paging::Placement& placement);
 
@@ -90,7 +92,11 @@ class PageService {
   bool belongs_ GUARDED_BY_LOCK(mutex_) =
       false;  // The folder has opened, or a primary has answered.
   std::shared_ptr<paging::Lender> lender_ GUARDED_BY_LOCK(mutex_);
+  std::string primary_ GUARDED_BY_LOCK(mutex_);
   Names voters_ GUARDED_BY_LOCK(mutex_);
+  bool has_new_roles_ GUARDED_BY_LOCK(mutex_) = false;  // Or members.
+  std::vector<Member> lenders_
+      GUARDED_BY_LOCK(mutex_);  // Those that it has lines to, if it keeps no pages.
   paging::Placement placement_ GUARDED_BY_LOCK(mutex_);
   bool lines_wanted_ GUARDED_BY_LOCK(mutex_) = false;
   std::condition_variable_any changed_;

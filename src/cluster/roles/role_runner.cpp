@@ -18,7 +18,7 @@ RoleRunner::RoleRunner(txn::StoreOptions options, Folder& folder, Memory& memory
                        ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
                        Callbacks callbacks)
     : name_(peers.self().name),
-      page_server_(peers.self().page_server),
+      can_be_copied_(!peers.self().page_server && !peers.self().borrows),
       folder_was_new_(folder.cluster_id().empty()),
       memory_(memory),
       receipts_(receipts),
@@ -132,7 +132,7 @@ void RoleRunner::feed(const Member& follower, Epoch epoch, replication::Channel&
 
 void RoleRunner::donate(replication::Channel& channel) {
   keeper_.with_store([&](txn::Store& store) {
-    cluster::donate(store, !page_server_, keeper_.parted_at(), channel);
+    cluster::donate(store, can_be_copied_, keeper_.parted_at(), channel);
   });
 }
 

@@ -53,6 +53,7 @@ class RoleRunner {
 
   // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
+  void lend_if_readable(replication::Channel& channel) { keeper_.lend_if_readable(channel); }
   void donate(replication::Channel& channel);
   // Returns at once. Throws SqlError if this node leads, or hears from a primary.
   void fetch_from(const std::string& donor, bool may_copy);
@@ -71,7 +72,7 @@ class RoleRunner {
   void check_against_receipt();
 
   const std::string name_;
-  const bool page_server_;
+  const bool can_be_copied_;
   const bool folder_was_new_;
   Memory& memory_;
   ReceiptBook& receipts_;

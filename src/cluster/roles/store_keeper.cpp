@@ -15,6 +15,15 @@
 #include "txn/slots.h"
 
 namespace baton::cluster {
+namespace {
+
+bool has_only_borrowers_to_spare(const Door::Replicas& replicas) {
+  return std::ranges::any_of(replicas, [](const auto& each) { return each.peer.borrows; }) &&
+         std::ranges::none_of(replicas,
+                              [](const auto& each) { return each.peer.may_vote && !each.voter; });
+}
+
+}  // namespace
 
 StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folder& folder,
                          Memory& memory, ReceiptBook& receipts, Door& door, Peers& peers,
@@ -44,6 +53,7 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folde
     tree::on_misfit = std::bind_front(&StoreKeeper::shut_for_misfit, this);
   }
   pages::empty_if_given_up(options_.storage);
+  pages::forget_folder_without_log(options_.storage);
 }
 
 StoreKeeper::~StoreKeeper() { tree::on_misfit = nullptr; }
@@ -306,6 +316,9 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
     describe_store(*store, status);
     pages_.describe(*store, status);
   }
+  status.mention(peers_.self().borrows, "borrows its pages");
+  status.mention(has_only_borrowers_to_spare(replicas()),
+                 "no spare replica could take a voter's place, since borrowing ones cannot");
 }
 
 Door::Replicas StoreKeeper::replicas() {
@@ -324,16 +337,27 @@ void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel
   const auto feed = role_state_.duty.epoch == epoch ? feed_ : nullptr;
   const auto relay = role_state_.duty.epoch == epoch ? relay_ : nullptr;
   lock.unlock();
+  const replication::Peer peer{.name = follower.name,
+                               .address = {follower.host, follower.peer_port},
+                               .whole = !follower.page_server && !follower.borrows,
+                               .may_vote = follower.may_vote(),
+                               .zone = follower.zone,
+                               .borrows = follower.borrows};
   if (feed) {
-    feed->serve({follower.name,
-                 {follower.host, follower.peer_port},
-                 !follower.page_server,
-                 follower.may_vote(),
-                 follower.zone},
-                channel);
+    feed->serve(peer, channel);
   } else if (relay) {
-    relay->serve(follower.name, channel);
+    relay->serve(peer, channel);
   }
+}
+
+void StoreKeeper::lend_if_readable(replication::Channel& channel) {
+  with_store([&](txn::Store& /*store*/) {
+    RoleLock lock(role_state_);
+    if (readable_) {
+      lock.unlock();
+      pages_.serve(channel);
+    }
+  });
 }
 
 // It needs no primary, since a backup is wanted most when there is none. A stranded page server
@@ -342,7 +366,8 @@ void StoreKeeper::send_backup(replication::Channel& channel) {
   const std::shared_lock keeps_store(backing_up_);
   RoleLock lock(role_state_);
   txn::Store* store = store_.get();
-  if (store == nullptr || (folder_.stranded() && peers_.self().page_server)) {
+  if (store == nullptr || peers_.self().borrows ||
+      (folder_.stranded() && peers_.self().page_server)) {
     return;
   }
   backups_.push_back(&channel);

@@ -101,6 +101,8 @@ class StoreKeeper {
   void set_vouched(bool vouched) { probation_.set_vouched(vouched); }
   Door::Replicas replicas();
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
+  // A borrowing replica shows what it is lent, so it gets pages only where SQL would be answered.
+  void lend_if_readable(replication::Channel& channel);
   void send_backup(replication::Channel& channel);
   void answer_about_slot(replication::Channel& channel);
   void answer_about_snapshot(replication::Channel& channel);

@@ -43,6 +43,12 @@ std::optional<Lsn> position_to_reach(const std::vector<cluster::NodeStatus>& nod
 std::string choose_source(const Config& any_node, const std::string& named) {
   std::vector<cluster::NodeStatus> nodes = query_cluster(any_node, named);
   const std::optional<Lsn> wanted = position_to_reach(nodes, named);
+  if (const auto node = std::ranges::find(nodes, named, &cluster::NodeStatus::name);
+      node != nodes.end() && node->borrows) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "{} is a borrowing replica, and has nothing to back up; name another node",
+                   named);
+  }
   // One that answers no queries may have the last copy, of the cluster's history or of its own.
   if (std::ranges::any_of(nodes, [&](const cluster::NodeStatus& node) {
         return node.name == named && node.role != "pages" && node.saved > log::kLogStart &&
@@ -52,7 +58,8 @@ std::string choose_source(const Config& any_node, const std::string& named) {
   }
   for (const std::string_view role : {"replica", "sync", "primary"}) {
     const auto may_do = [&](const cluster::NodeStatus& node) {
-      return node.role == role && node.serving && (named.empty() || node.name == named) &&
+      return node.role == role && node.serving && !node.borrows &&
+             (named.empty() || node.name == named) &&
              (!wanted || role == "primary" || !node.upstream.empty());
     };
     for (const Deadline end = after(kCatchUpLimit);

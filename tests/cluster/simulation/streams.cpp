@@ -53,7 +53,7 @@ Facts World::facts(const Machine& machine) const {
       .version = version_of(machine.log),
       .newest_version = machine.newest_version};
   for (const auto& [name, stream] : process.streams) {
-    if (stream.durable) {
+    if (stream.durable && (!stream.follower->borrows || bug == Bug::kLetBorrowersVote)) {
       facts.followers[name] = position(*stream.durable);
     }
   }
@@ -124,6 +124,7 @@ void World::check_voters() {
   int trusted_without_saved = 0;
   for (const std::string& name : etcd.record.voters) {
     const Machine& voter = find(name);
+    require(!voter.borrows, voter, "votes, though it keeps no log");
     if (voter.process && (voter.process->trusted || voter.process->intact) &&
         !agree_through(voter.log, saved, saved.size())) {
       require(++trusted_without_saved < 2, voter,

@@ -66,6 +66,10 @@ void World::kill(Machine& machine) {
   }
   machine.paused_until = {};
   machine.durable += random() % (machine.log.size() - machine.durable + 1);
+  if (machine.borrows) {
+    machine.durable = 0;
+    machine.receipt.reset();
+  }
   machine.log.resize(machine.durable);
 }
 

@@ -78,7 +78,8 @@ struct Process {
 
 struct Machine {
   std::string name;
-  std::string address;  // The same, unless it has been replaced.
+  std::string address;   // The same, unless it has been replaced.
+  bool borrows = false;  // Its log is only in memory.
   double clock_rate = 1;
   Duration clock_jumps{};
   Duration last_jump{};
@@ -158,7 +159,8 @@ class World {
     kNone,
     kCatchUpOnlyToSaved,
     kKnowVotersByNameAlone,
-    kBelieveAnyReceipt
+    kBelieveAnyReceipt,
+    kLetBorrowersVote
   };
   Bug bug = Bug::kNone;
 

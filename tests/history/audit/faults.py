@@ -55,8 +55,9 @@ class Nemesis:
         self.may_cause: set[str] = set()  # By the fault in hand.
         self.epoch = 0  # When the cluster was last whole.
         self.recovery_began = self.recovery_ended = 0.0  # Its first command, and its last.
-        has_relay = len(lab.nodes) - len(lab.servers) > NODES_WITHOUT_A_RELAY
-        roles = ROLES + ["relay"] * has_relay + ["pages"] * bool(lab.servers)
+        has_relay = len(lab.nodes) - len(lab.servers) - len(lab.borrowers) > NODES_WITHOUT_A_RELAY
+        roles = (ROLES + ["relay"] * has_relay + ["pages"] * bool(lab.servers)
+                 + ["borrower"] * bool(lab.borrowers))
         self.faults: dict[str, Callable[[], None]] = {
             f"{fault.__name__}_{role}": partial(fault, role) for role in roles
             for fault in (self.kill, self.pause, self.restart, self.empty_disk, self.old_disk,
@@ -80,6 +81,8 @@ class Nemesis:
             whole += [self.power_loss_everywhere, self.power_loss_and_empty_primary]
         if has_relay:
             whole += [self.lose_relay_and_primary]
+        if lab.borrowers:
+            whole += [self.lose_borrower_and_primary, self.outrun_borrower]
         if lab.servers:
             whole += [self.lose_page_server, self.lose_every_page_server,
                       self.lose_page_server_and_primary]
@@ -140,9 +143,11 @@ class Nemesis:
         return ["recover", "--trust", ",".join(intact)]
 
     def learn_roles(self, status: list[Status]) -> None:
-        self.roles = {role: [node["name"] for node in status if node["role"] == role]
+        self.roles = {role: [node["name"] for node in status
+                             if node["role"] == role and node["name"] not in self.lab.borrowers]
                       for role in [*ROLES, "pages"]}
         upstreams = {node["upstream"] for node in status}
+        self.roles["borrower"] = [*self.lab.borrowers, *sorted(upstreams & {*self.lab.borrowers})]
         relays = [name for name in self.roles["replica"] if name in upstreams]
         self.roles["relay"] = relays or self.roles["replica"]
 
@@ -183,6 +188,9 @@ class Nemesis:
 
     def put_away(self, *names: str) -> None:
         if self.lab.servers and len(set(names) & set(self.lab.servers)) >= self.lab.page_copies:
+            self.may_cause.add(PAGE_AWAY)
+        if self.lab.borrowers and not self.lab.servers and (
+                set(self.lab.nodes) - set(self.lab.borrowers) <= set(names)):
             self.may_cause.add(PAGE_AWAY)
 
     def killed_or_paused(self, *names: str) -> contextlib.AbstractContextManager[None]:
@@ -365,6 +373,15 @@ class Nemesis:
 
     def lose_relay_and_primary(self) -> None:
         self.lose_with_the_primary("relay")
+
+    def lose_borrower_and_primary(self) -> None:
+        self.lose_with_the_primary("borrower")
+
+    def outrun_borrower(self) -> None:
+        """It misses more log than the other borrowing replicas have in memory."""
+        with self.paused(self.one("borrower")):
+            on_primary([self.lab.endpoint(name) for name in self.voters()], *statements.MUCH_LOG)
+            self.linger(0, 3)
 
     def lose_page_server_and_primary(self) -> None:
         self.lose_with_the_primary("pages")

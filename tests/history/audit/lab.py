@@ -9,7 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -45,13 +45,14 @@ def ports_needed(nodes: int) -> int:
 class Lab:
     def __init__(self, program: Path, folder: Path, nodes: list[str], servers: list[str], port: int,
                  network: Loopback, disks: Folders, journal: Journal, page_copies: int,
-                 has_zones: bool = False):
+                 has_zones: bool = False, borrowers: Sequence[str] = ()):
         self.program = program
         self.folder = folder
         self.network = network
         self.disks = disks
         self.journal = journal
         self.servers = servers  # Of pages.
+        self.borrowers = list(borrowers)  # The last of `nodes`.
         self.page_copies = page_copies if servers else 0
         self.nodes = nodes + servers
         self.ports = {name: port + 2 * place for place, name in enumerate(self.nodes + ETCD)}
@@ -77,6 +78,7 @@ class Lab:
                     "host": self.network.address(name), "port": self.ports[name],
                     "peer_port": self.ports[name] + 1, "workers": 3,
                     "password_verifier": self.verifier, "page_server": name in self.servers,
+                    **({"borrowing": True} if name in self.borrowers else {}),
                     **({"zone": self.zones[name]} if self.zones else {}), **sizes}
             path = self.folder / f"{name}.toml"
             path.touch(0o600)

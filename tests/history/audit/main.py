@@ -47,6 +47,8 @@ def parse_arguments() -> argparse.Namespace:
                           help="publish every table, and follow two slots")
     local.add_argument("--baton", type=Path, default=ROOT / "build" / "baton")
     local.add_argument("--nodes", type=int, default=5, help="at least 4; 6 or more have a relay")
+    local.add_argument("--borrowers", type=int, default=0,
+                       help="borrowing replicas, besides those; 3 or more have a relay")
     local.add_argument("--page-servers", type=int, default=0, help="none, or at least 3")
     local.add_argument("--page-copies", type=int, default=2, help="fewer than the page servers")
     local.add_argument("--copies", action="store_true",
@@ -83,7 +85,8 @@ def parse_arguments() -> argparse.Namespace:
 def load_for(options: argparse.Namespace, hosts: list[str]) -> recorder.Load:
     return recorder.Load(hosts, options.out, options.seed, options.processes,
                          options.pgbench_scale, options.pgbench_rate, options.stream,
-                         options.postings, getattr(options, "history", False))
+                         options.postings, getattr(options, "history", False),
+                         getattr(options, "borrowers", 0))
 
 
 def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
@@ -102,8 +105,8 @@ def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
 
 
 def run_local(options: argparse.Namespace, journal: Journal) -> bool:
-    nodes, folder = node_names(options.nodes), options.out.absolute()
-    servers = node_names(options.nodes + options.page_servers)[options.nodes:]
+    nodes, folder = node_names(options.nodes + options.borrowers), options.out.absolute()
+    servers = node_names(len(nodes) + options.page_servers)[len(nodes):]
     network = Namespaces(nodes + servers + ETCD) if options.partitions else Loopback()
     disks = LoopDisks(folder, nodes + servers, options.disks) if options.disks else Folders(folder)
     sizes = {"memory": options.memory}
@@ -113,7 +116,7 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         sizes["retention"] = options.retention
         journal.add(Fault("small_retention", 0, math.inf, may_end_snapshots=True))
     lab = Lab(options.baton.absolute(), folder, nodes, servers, options.port, network, disks,
-              journal, options.page_copies, options.zones)
+              journal, options.page_copies, options.zones, nodes[options.nodes:])
     lab.write_settings(sizes, options.tls)
     load = load_for(options, [lab.endpoint(name) for name in nodes])
     nemesis = Nemesis(lab, options.seed)

@@ -36,6 +36,7 @@ class Load:
     stream: bool
     postings: bool
     history: bool = False
+    borrowers: int = 0  # The last of the hosts. They serve no slot.
 
 
 def retry(attempt: Callable[[], Result]) -> Result:
@@ -148,7 +149,8 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
 
 def run_consumer(load: Load, slot: str, parent: Connection) -> None:
     stopping = threading.Event()
-    shared = clients.Shared(load.hosts, Journal(load.folder, slot), iter(()), stopping.wait)
+    shared = clients.Shared(load.hosts[:len(load.hosts) - load.borrowers],
+                            Journal(load.folder, slot), iter(()), stopping.wait)
     consumer = Consumer(shared, f"{load.seed} {slot}", slot, SLOTS[slot])
     run_team([consumer], stopping, parent)
     with contextlib.suppress(Failure):  # A cluster with no primary is reported with the finals.

@@ -1,0 +1,153 @@
+"""Replicas that keep neither pages nor log, beside full copies or page servers."""
+
+import os
+import signal
+
+import psycopg
+import pytest
+from harness import is_running, paused, wait_until
+
+LAYOUTS = pytest.mark.parametrize("servers", [0, 2], ids=["full_copies", "page_servers"])
+ACCOUNTS = """CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text);
+    INSERT INTO accounts SELECT n, 100, md5(n::text) || md5((-n)::text) || md5((n * 0.5)::text)
+    FROM generate_series(1, 200000) n"""
+TOTAL = "SELECT count(note), sum(balance) FROM accounts"
+
+
+def start(start_cluster, replicas=2, borrowers=1, servers=0):
+    """Gives the cluster, and the number of its first borrowing replica."""
+    cluster = start_cluster(replicas, "32MB", [f"--borrowing-replicas={borrowers}",
+                                               f"--page-servers={servers}"])
+    cluster.psql(ACCOUNTS)
+    cluster.wait_for_replicas()
+    return cluster, 1 + replicas + servers
+
+
+def log_of(cluster, node):
+    return (cluster.folder / f"node{node}.log").read_text()
+
+
+def restart(cluster, node):
+    cluster.kill(node)
+    cluster.start_node(node)
+    cluster.wait_until_all_serve()
+
+
+@LAYOUTS
+def test_it_joins_without_a_copy_and_stores_nothing(start_cluster, servers):
+    cluster, node = start(start_cluster, servers=servers)
+    assert cluster.rows(TOTAL, node) == [(200000, 20000000)]
+    with cluster.connect() as open_writer:
+        open_writer.execute("BEGIN; UPDATE accounts SET balance = 0 WHERE id <= 1000")
+        cluster.psql("UPDATE accounts SET balance = 101 WHERE id > 100000")
+        restart(cluster, node)
+        assert cluster.rows(TOTAL, node) == [(200000, 20100000)]
+        open_writer.execute("COMMIT")
+    cluster.wait_for_replicas()
+    assert cluster.rows(TOTAL, node) == [(200000, 20000000)]
+    cluster.psql("CHECKPOINT", node)
+    cluster.run(cluster.program, "check", "--no-discover", node=node)
+
+    status = cluster.status()[node]
+    assert status["borrows"] and status["counters"]["pages_borrowed"] > 0
+    data = cluster.folder / f"node{node}"
+    assert not [*data.glob("log/0*"), *data.glob("pages/0*")]
+
+
+def test_it_never_takes_a_vote_and_the_primary_says_that_nothing_is_spare(start_cluster):
+    cluster, node = start(start_cluster)
+    wait_until(lambda: "no spare replica" in cluster.status()[0]["detail"], "the primary says so")
+    cluster.kill(0)
+    wait_until(lambda: [each["serving"] for each in cluster.status()[1:]] == [True] * 3
+               and cluster.with_role("primary"), "another leads")
+    cluster.psql("UPDATE accounts SET balance = 101 WHERE id % 1000 = 0")
+    cluster.wait_for_replicas()
+    assert cluster.rows(TOTAL, node) == [(200000, 20000200)]
+    assert not cluster.switch_over(node)
+    assert cluster.status()[node]["role"] == "replica"
+
+
+def test_the_primary_lends_only_when_no_other_node_can(start_cluster):
+    def lines_to_primary():
+        threads = f"/proc/{pids[0]}/task"
+        return sum(open(f"{threads}/{each}/comm").read().strip() == "page lender"
+                   for each in os.listdir(threads))
+
+    cluster, node = start(start_cluster, replicas=3)
+    pids = [each["pid"] for each in cluster.status()]
+    assert "no spare" not in cluster.status()[0]["detail"]
+    restart(cluster, node)
+    with paused(pids[2]), paused(pids[3]):
+        assert cluster.rows(TOTAL, node) == [(200000, 20000000)]
+    restart(cluster, node)
+    assert cluster.rows("SELECT balance FROM accounts WHERE id = 7", node) == [(100,)]
+    wait_until(lambda: lines_to_primary() == 0, "the primary lends to nobody")
+    with paused(pids[1]), paused(pids[2]), paused(pids[3]):
+        assert cluster.rows("SELECT balance FROM accounts WHERE id = 99000", node) == [(100,)]
+
+
+@LAYOUTS
+def test_those_that_fall_behind_their_relays_keep_their_snapshots(start_cluster, servers):
+    cluster, first = start(start_cluster, borrowers=4, servers=servers)
+    status = cluster.status()
+    borrowers = {each["name"] for each in status[first:]}
+    node = next(node for node in range(first, first + 4) if status[node]["upstream"] in borrowers)
+    with cluster.connect(node) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM accounts WHERE id = 1")
+        with paused(status[node]["pid"]):
+            # Far more log than a relay has in memory, or a socket holds.
+            cluster.psql("CREATE TABLE filler AS TABLE accounts; UPDATE accounts SET balance = 7;"
+                         "UPDATE filler SET note = reverse(note)", node=0)
+        assert reader.execute(TOTAL).fetchone() == (200000, 20000000)
+    cluster.wait_for_replicas()
+    for each in range(first, first + 4):
+        assert cluster.rows(TOTAL, each) == [(200000, 1400000)]
+        assert log_of(cluster, each).count("replacing this node's data") == 1
+
+
+def test_one_that_reaches_only_a_lender_takes_its_log_from_there(start_cluster):
+    cluster, node = start(start_cluster, replicas=3)
+    restart(cluster, node)
+    pids = [each["pid"] for each in cluster.status()]
+    with cluster.connect(node) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM accounts WHERE id = 1")
+        with paused(pids[node]):
+            cluster.psql("CREATE TABLE filler AS TABLE accounts;"
+                         "UPDATE accounts SET balance = 0 WHERE id % 1000 = 0", node=0)
+            wait_until(lambda: cluster.rows(TOTAL, 3) == [(200000, 19980000)], "the spare has it")
+            for voter in pids[:3]:
+                os.kill(voter, signal.SIGKILL)
+        assert reader.execute(TOTAL).fetchone() == (200000, 20000000)
+    wait_until(lambda: not any(map(is_running, pids[:3])), "the killed nodes are gone")
+
+
+def test_it_refuses_what_needs_the_log_and_passes_on_notifications(start_cluster, baton, tmp_path):
+    cluster, node = start(start_cluster)
+    with cluster.connect(node) as session:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="keeps no log"):
+            session.execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+        session.execute("LISTEN news")
+        cluster.psql("NOTIFY news, 'here'")
+        assert next(session.notifies()).payload == "here"
+    take = ["backup", "take", "--dir", cluster.folder, "--folder", tmp_path / "backups"]
+    done = baton(*take, f"--node=node{node}")
+    assert done.returncode != 0 and "is a borrowing replica" in done.stderr
+    assert baton(*take).returncode == 0
+
+
+def test_it_can_become_a_full_copy_but_takes_no_full_copys_folder(start_cluster):
+    cluster, node = start(start_cluster)
+    settings = cluster.folder / f"node{node}.toml"
+    as_borrower = settings.read_text()
+    settings.write_text(as_borrower.replace("borrowing = true", ""))
+    restart(cluster, node)
+    assert cluster.rows(TOTAL, node) == [(200000, 20000000)]
+    cluster.psql("CHECKPOINT", node)
+    assert cluster.status()[node]["counters"]["pages_borrowed"] == 0
+
+    cluster.kill(node)
+    settings.write_text(as_borrower)
+    files = sorted((cluster.folder / f"node{node}").glob("*/0*"))
+    assert cluster.start_node(node).wait() == 1
+    assert "the settings are those of a borrowing replica" in log_of(cluster, node)
+    assert sorted((cluster.folder / f"node{node}").glob("*/0*")) == files
