@@ -37,6 +37,26 @@ def functions(queries: Queries) -> Iterator[Statement]:
     yield Statement.of("DROP FUNCTION f")
 
 
+def inlined(queries: Queries) -> Iterator[Statement]:
+    """One expression as a function in SQL, in the places where its body replaces the call."""
+    table, maker, pick = start_definition(queries), queries.expressions, queries.random.choice
+    columns = queries.random.sample(table.columns, min(3, len(table.columns)))
+    scope = [Value(pick([f"${place}", f"p{place}", f"f.p{place}"]), column.type.kind)
+             for place, column in enumerate(columns, 1)]
+    declared = ", ".join(f"p{place} {each.type.name}" for place, each in enumerate(columns, 1))
+    yield Statement.of(
+        f"CREATE FUNCTION f({declared}) RETURNS bool {pick(['', 'STABLE'])} {pick(['', 'STRICT'])} "
+        f"LANGUAGE sql AS $f$ SELECT {maker.condition(scope, queries.random.randint(0, 2))} $f$")
+    given = (pick([f"r.{each.name}", f"({random_cell(queries.random, each)})::{each.type.name}"])
+             for each in columns)
+    call, rows = f"f({', '.join(given)})", f"{table.name} r"
+    yield from map(Statement.of, (
+        f"SELECT id FROM {rows} WHERE {pick(['', 'NOT'])} {call}",
+        f"SELECT count({call}), bool_or({call}) FROM {rows}",
+        f"CREATE VIEW calling AS SELECT n, id FROM (VALUES (0), (1)) v (n) LEFT JOIN {rows} "
+        f"ON id % 2 = n AND {call} IS NOT FALSE", "TABLE calling", "DROP FUNCTION f CASCADE"))
+
+
 def guarded(changes: Round, queries: Queries) -> Iterator[Statement]:
     """Changes, while a trigger skips some rows and a policy hides and refuses others."""
     table, maker = start_definition(queries), queries.expressions

@@ -13,7 +13,7 @@ from queries import Queries, column_names, table_source
 from relations import cursors, materialized_views, partitioned, temporary
 from rewrites import (correlated_aggregates, implied_predicates, join_orders, keys_and_pages,
                       window_pages)
-from routines import calls, functions, guarded, procedures, stored_calls, triggered
+from routines import calls, functions, guarded, inlined, procedures, stored_calls, triggered
 from schemas import Column, Table, random_cell
 from sqltypes import Kind
 from structured_values import structured_values
@@ -283,6 +283,7 @@ WORKLOADS = {
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),
     "functions": Workload(functions, rounds=40),
+    "inlined": Workload(inlined, rounds=25),
     "guarded_changes": Workload(partial(guarded, changes), rounds=6),
     "guarded_merges": Workload(partial(guarded, merges), rounds=3),
     "calls": Workload(calls, rounds=12),

@@ -4,6 +4,7 @@
 #include "sql/bind/coerce.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/inlining.h"
 #include "sql/bind/modify.h"
 #include "sql/bind/query.h"
 #include "sql/bound/whole_results.h"
@@ -58,19 +59,13 @@ bound::Statement bind_query(const ast::Query& query, const BindContext& context,
 
 std::optional<BoundScalar> bind_scalar(const ast::Query& query, types::Type wanted,
                                        const BindContext& context) try {
-  const auto* select = query.as<ast::Select>();
-  if (select == nullptr || select->targets.size() != 1 || !select->from.empty() || select->where ||
-      select->having || !select->group_by.empty() || !select->distinct_on.empty() ||
-      !query.with.empty() || !query.order_by.empty() || query.limit || query.offset) {
-    return std::nullopt;
-  }
-  const ast::Expr& expr = *select->targets[0].expr;
-  if (const auto* column = expr.as<ast::ColumnRef>(); column != nullptr && column->star) {
+  const ast::Expr* expr = binding::only_expression_of(query);
+  if (expr == nullptr) {
     return std::nullopt;
   }
   Binder binder(context);
   binding::Scope scope(binder, nullptr);
-  const bound::ExprPtr value = bind_in_clause(scope, expr, {.subqueries = false});
+  const bound::ExprPtr value = bind_in_clause(scope, *expr, {.subqueries = false});
   bound::ExprPtr cast = wanted.id != types::TypeId::kInvalid && !types::is_record(wanted.id)
                             ? try_coerce(binder, value, wanted, types::CastContext::kAssignment)
                             : nullptr;

@@ -32,6 +32,7 @@ Binder::Binder(const BindContext& bind_context)
       keeps_unknown_names(bind_context.keeps_unknown_names),
       is_of_restore(bind_context.is_of_restore),
       stored_at(bind_context.stored_at),
+      inlining{.search_path = bind_context.search_path},
       author_(bind_context.author) {
   session.arena = &statement.arena;
 }
@@ -50,6 +51,10 @@ void Binder::allow_parameters(std::span<const TypeId> declared) {
 }
 
 ExprPtr Binder::parameter(int number) {
+  if (const ExprList* arguments = inlining.arguments;
+      arguments != nullptr && number >= 1 && number <= std::ssize(*arguments)) {
+    return (*arguments)[number - 1];
+  }
   if (variables != nullptr) {
     const std::string name = fmt::format("${}", number);
     if (ExprPtr value = bind_variable(*this, {&name, 1}, false)) {

@@ -55,6 +55,14 @@ struct RecordField {
   Type type;
 };
 
+// For inlining.h.
+struct Inlining {
+  catalog::SearchPath search_path;                // The session's, in stored text too.
+  const ExprList* arguments = nullptr;            // Of the body that is being bound.
+  std::size_t depth = 0;                          // How many bodies that is inside.
+  std::vector<const catalog::Routine*> routines;  // One for each call so far.
+};
+
 // Names are string_views into the syntax tree, the catalog or the statement's arena.
 class Binder {
  public:
@@ -123,6 +131,7 @@ class Binder {
     }
   }
 
+  bool is_in_stored_text() const { return is_in_stored_text_; }
   // Then it takes a few harmless forms that PostgreSQL refuses, since earlier releases stored them.
   bool binds_a_definition() const {
     return is_in_stored_text_ || recording != nullptr || !will_run;
@@ -136,6 +145,7 @@ class Binder {
   const bool keeps_unknown_names;
   const bool is_of_restore;
   const std::optional<ClusterVersion> stored_at;
+  Inlining inlining;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   std::uint64_t labels = 0;                    // Subquery::labels of the innermost one, so far.

@@ -172,8 +172,8 @@ RelPtr bind_join(Scope& scope, const ast::Join& join, const ast::Alias& alias,
       match_sides(scope, join, scope.entries[middle - 1].columns, scope.entries.back().columns);
   if (join.condition) {
     const Override visible(scope.first_visible, first);
-    matched.condition =
-        bind_condition(scope, join.condition, {.name = "JOIN conditions"}, "JOIN/ON");
+    matched.condition = bind_condition(scope, join.condition,
+                                       {.name = "JOIN conditions", .inlines = true}, "JOIN/ON");
   }
   set_flag(left_nullable ? first : middle, right_nullable ? scope.entries.size() : middle,
            &RangeEntry::nullable, true);

@@ -85,8 +85,8 @@ bound::Modify bind_merge(Scope& scope, const ast::Merge& merge, const catalog::T
   bound::Scan scan = make_scan(scope.binder, table, merge.alias);
   scan.only = merge.table.only;
   scope.add_table(table, merge.alias, scan.columns);
-  const ExprPtr condition =
-      bind_condition(scope, merge.condition, {.name = "JOIN conditions"}, "JOIN/ON");
+  const ExprPtr condition = bind_condition(scope, merge.condition,
+                                           {.name = "JOIN conditions", .inlines = true}, "JOIN/ON");
   bound::Modify modify{.kind = ModifyKind::kMerge, .table = &table, .row = scan.row};
   for (const ast::MergeAction& action : merge.actions) {
     modify.actions.push_back(bind_action(scope, action, table));

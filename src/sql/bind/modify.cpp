@@ -67,7 +67,8 @@ bound::Modify bind_affected_rows(Scope& scope, const Change& change, bound::Modi
   RelPtr rows = bind_from(scope, target, change.from);
   scope.entries.front().lateral_forbidden = false;
   modify.input =
-      filtered(std::move(rows), bind_condition(scope, change.where, {.name = "WHERE"}, "WHERE"));
+      filtered(std::move(rows),
+               bind_condition(scope, change.where, {.name = "WHERE", .inlines = true}, "WHERE"));
   modify.result = new_table_columns(scope.binder, table);
   return modify;
 }

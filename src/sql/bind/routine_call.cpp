@@ -10,6 +10,7 @@
 #include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/inlining.h"
 #include "sql/bind/routine_names.h"
 #include "sql/bind/same_value.h"
 #include "sql/bind/syntax_functions.h"
@@ -164,13 +165,6 @@ ExprPtr bind_default(Binder& binder, const RoutineParameter& parameter) {
   });
 }
 
-// It then evaluates an argument only where the body uses it.
-bool postgresql_would_inline(const Routine& routine) {
-  return routine.language == Routine::Language::kSql && !routine.security_definer &&
-         !routine.strict && !routine.returns_set && !routine.is_procedure && !routine.aggregation &&
-         routine.settings.empty();
-}
-
 ExprList arrange_arguments(Binder& binder, const Overload& overload,
                            const types::Resolution& resolution, const ExprList& args) {
   const std::vector<const RoutineParameter*> passed = overload.routine->passed_parameters();
@@ -213,7 +207,8 @@ ExprList arrange_arguments(Binder& binder, const Overload& overload,
     Type type = actual_type(passed[place]->type, *overload.routine, given);
     if (type.has_domain() && types::is_polymorphic(passed[place]->type.id) &&
         given[place].id == TypeId::kUnknown && value->as<bound::Constant>() != nullptr &&
-        !types::is_record(type.id) && postgresql_would_inline(*overload.routine)) {
+        !types::is_record(type.id) && !overload.routine->strict &&
+        postgresql_would_inline(*overload.routine)) {
       type.typmod = bound::kCheckedOnUse;
       value = make_expr(value->node, type);
     } else {
@@ -353,9 +348,12 @@ ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const Exp
     binder.recording->substitutions[&call.arguments] =
         fmt::format("\"{}{}\"", catalog::kRoutineNamePrefix, routine.oid);
   }
+  ExprList arranged = arrange_arguments(binder, *chosen, resolution, args);
+  if (ExprPtr body = inline_call(scope, routine, arranged)) {
+    return body;
+  }
   (routine.is_volatile() ? binder.statement.calls_volatile_routine
                          : binder.statement.calls_stable_routine) = true;
-  ExprList arranged = arrange_arguments(binder, *chosen, resolution, args);
   return call.is_procedure ? procedure_arguments(binder, *chosen, arranged)
                            : call_function(scope, call, routine, std::move(arranged));
 }

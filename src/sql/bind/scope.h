@@ -63,6 +63,7 @@ struct Clause {
   bool sets = false;
   bool subqueries = true;
   bool sets_are_tables = false;
+  bool inlines = false;  // No other clause has to recognize its calls.
 };
 
 struct Scope;

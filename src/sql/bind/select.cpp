@@ -255,7 +255,8 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, const QueryPlace& 
   const std::optional<RowLock>& outer_lock = place.lock;
   const ast::Select& select = *query.as<ast::Select>();
   RelPtr rel = bind_from(scope, nullptr, select.from, {query.locking, outer_lock});
-  rel = filtered(std::move(rel), bind_condition(scope, select.where, {.name = "WHERE"}, "WHERE"));
+  rel = filtered(std::move(rel),
+                 bind_condition(scope, select.where, {.name = "WHERE", .inlines = true}, "WHERE"));
 
   const SkippablePart columns(scope.binder);
   scope.clause = kSelectList;

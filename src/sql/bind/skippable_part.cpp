@@ -10,9 +10,12 @@ void SkippablePart::end() const {
   }
   bound::Statement& statement = binder_.statement;
   std::vector<const catalog::Routine*>& needed = statement.routines;
-  // A volatile call is never left out.
-  const auto skippable = std::ranges::stable_partition(
-      needed.begin() + routines_before_, needed.end(), &catalog::Routine::is_volatile);
+  // A volatile call is never left out, and an inlined one cannot check the right when it runs.
+  const auto stays = [&](const catalog::Routine* routine) {
+    return routine->is_volatile() || std::ranges::count(binder_.inlining.routines, routine) != 0;
+  };
+  const auto skippable =
+      std::ranges::stable_partition(needed.begin() + routines_before_, needed.end(), stays);
   if (binder_.open_policies.empty()) {
     std::ranges::copy(skippable, std::back_inserter(statement.skippable_routines));
   }
