@@ -91,6 +91,15 @@ reason: a lazy cursor would run with the rights of whoever fetched.
 Two hundred variables of 3 MB took a 128MB node to 801 MB. Asking for room at each copy stopped nested triggers, and did nothing for variables. The heap judged a statement
 that had the turn by what all tasks held when it first asked, so any number of steps under its 8 MB reserve passed. With that mended, the peak is 110 MB.
 
-## Left
+## Inlining
 
-SQL functions are not inlined.
+`WHERE in_day(created_at, $1)` scanned a million rows, 900 times PostgreSQL's time. Its body now replaces the call, and it takes 1.6 ms of CPU against 0.8 to 1.2.
+A scan that filters and sums by a function takes 19 ms against 75. These are CPU counts on a busy machine.
+
+| Where | |
+|---|---|
+| Keep the call, and add the conditions that it implies | Finds the index, but still pays a call for each row |
+| In the planner, as PostgreSQL does | Rights to a view's functions are checked when they run, so a plan without the call would lose the check. Expression indexes would need the same rewriting |
+| **In the binder, in filters and aggregates' arguments** | No other clause has to recognize the call there, as a select list must one in `GROUP BY`. A function that is in an index stays a call |
+
+A body is first bound in a statement of its own, since a binder cannot take back what a failed attempt has recorded. Calls in select lists and set-returning functions are not inlined.

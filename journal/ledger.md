@@ -60,5 +60,18 @@ PostgreSQL took 0.5 s, since it leaves its indexes to a later vacuum. Matching t
 ## Reports
 
 Twelve reports in shapes that had been slow ran on a million cached payments, beside PostgreSQL 18. Optional filters, pages cut after a window function and functions that give a
-key or a set were level or quicker, or took a tenth of a millisecond. One was not: a SQL function that hides a range, as in `WHERE in_day(created_at, $1)`, scans the table, **900 times** slower.
-SQL functions are not inlined.
+key or a set were level or quicker, or took a tenth of a millisecond. One was not: a SQL function that hides a range, as in `WHERE in_day(created_at, $1)`, scanned the table, 900 times slower,
+until such functions were [inlined](functions-and-triggers.md#inlining).
+
+Catalog queries among 3,000 tables were the other slow shape. A system table was narrowed only by a constant, so a join made all of its rows. Its definition now names the
+columns that say which relation a row is about, and the planner treats those as an index. The figures are ms of CPU on a busy machine.
+
+| | Before | After | PostgreSQL 18 |
+|---|---|---|---|
+| Rails' columns, indexes and foreign keys of one table | 3.4, 28, 52 | 0.4, 0.5, 1.1 | 0.6, 0.5, 1.4 |
+| A type by name or OID | 4.0 | 0.2 | 0.1 |
+| One table's statistics | 6.7 | 0.1 | 0.4 |
+| Each table's number of columns, by a subquery | 274 | 44 | 13 |
+| `pg_depend` by `refobjid`, `pg_constraint` by `confrelid`, and psql's pattern for a name | 13, 9, 23 | The same | 0.2, 1.4 to 4.3, 0.2 |
+
+A case compares each such lookup with a whole scan. It caught two wrong answers in the first version: a domain's constraints are of relation zero, and a type's OID is not always its ID.

@@ -348,6 +348,8 @@ enum class OnCommit : std::uint8_t { kPreserveRows, kDeleteRows, kDrop };
 struct VirtualContext;
 class RowSink;
 using VirtualRows = void (*)(const VirtualContext& context, RowSink& sink);
+// What a system table's column says of the relation that a row is about.
+enum class VirtualKey : std::uint8_t { kOid, kName, kSchemaName, kTypeOid, kTypeName };
 
 // Anything that a FROM clause can name.
 struct Table {
@@ -391,6 +393,7 @@ struct Table {
 
   // Set for kSystem and kSequence, whose rows are computed (virtual_table.h).
   VirtualRows virtual_rows = nullptr;
+  std::vector<std::pair<ColumnPosition, VirtualKey>> virtual_keys;
 
   std::uint32_t format = kShapeFormat;  // Of the stored form.
 

@@ -45,7 +45,8 @@ struct VirtualContext {
   const SessionFacts& facts;
   Arena& arena;  // For the rows' values.
   // The query will throw away every row that lacks one of these, so such rows need not be made.
-  std::span<const std::pair<ColumnPosition, types::Value>> equalities;
+  // None is NULL.
+  std::span<const std::pair<VirtualKey, types::Value>> keys;
 };
 
 class RowSink {

@@ -7,7 +7,6 @@
 #include "sql/exec/last_key.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/partition_scan.h"
-#include "sql/exec/virtual_scan.h"
 #include "sql/plan/late_values.h"
 
 namespace baton::sql::exec {
@@ -18,9 +17,7 @@ class Filter final : public Operator {
   Filter(const plan::Filter& step, const plan::Node& node, State& state)
       : Operator(node, state),
         condition_(make_evaluator(step.condition, input_scope())),
-        output_(input().layout(), layout()) {
-    narrow_virtual_scan(input(), *step.condition);
-  }
+        output_(input().layout(), layout()) {}
 
  private:
   Batch produce(std::size_t wanted) override {

@@ -1,17 +1,16 @@
-#include "sql/exec/virtual_scan.h"
-
+// Reads system tables, sequences and other tables whose rows are computed.
 #include <optional>
 #include <utility>
 
 #include "runtime/heap.h"
 #include "sql/bound/walk.h"
+#include "sql/exec/operator.h"
 #include "sql/exec/row_store.h"
-#include "sql/plan/conditions.h"
 
 namespace baton::sql::exec {
 namespace {
 
-// Computes the table once, however often it is scanned.
+// Computes the table once, however often it is scanned, unless a key reads an enclosing row.
 class VirtualScan final : public Operator, private catalog::RowSink {
  public:
   VirtualScan(const plan::VirtualScan& step, const plan::Node& node, State& state)
@@ -19,45 +18,37 @@ class VirtualScan final : public Operator, private catalog::RowSink {
         scan_(*step.table),
         table_(*scan_.table),
         positions_(positions_of(step.table->columns, layout())),
-        rows_(layout().size()) {}
-
-  // The rows are made once for a run, so only values that read no column count.
-  void expect(const bound::Expr& condition) {
-    if (condition.as<bound::And>() != nullptr) {
-      for (const bound::ExprPtr& part : condition.args) {
-        expect(*part);
-      }
-    }
-    const std::optional<plan::Comparison> written = plan::as_comparison(condition);
-    if (!written || written->op != types::Comparison::kEq) {
-      return;
-    }
-    for (const plan::Comparison& each : {*written, written->mirrored()}) {
-      const auto* column = each.left->as<bound::ColumnRef>();
-      if (const bound::Usage usage = bound::usage_of(*each.right);
-          column != nullptr && std::ranges::count(scan_.columns, column->id) != 0 &&
-          usage.read.empty() && !usage.has_subquery && !usage.is_volatile) {
-        equalities_.emplace_back(position_of(scan_.columns, column->id),
-                                 make_evaluator(each.right, {state_}));
-      }
+        rows_(layout().size()),
+        shown_(state.plan->catalog->without_hidden_tables()) {
+    for (const auto& [key, value] : step.keys) {
+      keys_.emplace_back(key, make_evaluator(value, {state_}));
+      reads_outer_row_ |= !bound::usage_of(*value).read.empty();
     }
   }
 
  private:
-  void start() override { next_row_ = 0; }
+  void start() override {
+    next_row_ = 0;
+    if (reads_outer_row_) {
+      reader_ = {};
+      stored_.reset();
+      bytes_.reset();
+    }
+  }
 
   Batch produce(std::size_t wanted) override {
     if (!stored_) {
       runtime::heap::favour();
       const Context& context = *state_.context;
       stored_.emplace(context.workspace, positions_.size());
-      std::vector<std::pair<catalog::ColumnPosition, Value>> values;
-      values.reserve(equalities_.size());
-      for (const auto& [column, value] : equalities_) {
-        values.emplace_back(column, value->scalar(bytes_));
+      std::vector<std::pair<catalog::VirtualKey, Value>> values;
+      values.reserve(keys_.size());
+      for (const auto& [key, value] : keys_) {
+        if (values.emplace_back(key, value->scalar(bytes_)).second.is_null()) {
+          return {};
+        }
       }
-      const catalog::CatalogPtr shown = state_.plan->catalog->without_hidden_tables();
-      table_.virtual_rows({table_, shown ? *shown : *state_.plan->catalog, context.view,
+      table_.virtual_rows({table_, shown_ ? *shown_ : *state_.plan->catalog, context.view,
                            context.session, context.facts, bytes_, values},
                           *this);
       store_rows();
@@ -89,9 +80,11 @@ class VirtualScan final : public Operator, private catalog::RowSink {
   const bound::Scan& scan_;
   const catalog::Table& table_;
   const std::vector<std::size_t> positions_;
-  std::vector<std::pair<catalog::ColumnPosition, EvaluatorPtr>> equalities_;
+  std::vector<std::pair<catalog::VirtualKey, EvaluatorPtr>> keys_;
+  bool reads_outer_row_ = false;
   Arena bytes_;
-  Columns rows_;  // The `count_` that are not stored yet.
+  Columns rows_;                     // The `count_` that are not stored yet.
+  const catalog::CatalogPtr shown_;  // Null if it is the plan's.
   Arena unstored_bytes_;
   std::size_t count_ = 0;
   std::optional<RowStore> stored_;
@@ -103,12 +96,6 @@ class VirtualScan final : public Operator, private catalog::RowSink {
 
 OperatorPtr make_step(const plan::VirtualScan& step, const plan::Node& node, State& state) {
   return std::make_unique<VirtualScan>(step, node, state);
-}
-
-void narrow_virtual_scan(Operator& scan, const bound::Expr& condition) {
-  if (auto* system = dynamic_cast<VirtualScan*>(&scan)) {
-    system->expect(condition);
-  }
 }
 
 }  // namespace baton::sql::exec

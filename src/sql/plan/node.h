@@ -84,6 +84,8 @@ struct TableScan {
 
 struct VirtualScan {
   const bound::Scan* table;
+  // The filter above keeps only rows with these. They may read an enclosing row.
+  std::vector<std::pair<catalog::VirtualKey, ExprPtr>> keys;
 };
 
 // A table as it was in another snapshot. That has a catalog of its own, so the table is read by a

@@ -10,11 +10,11 @@
 #include "sql/plan/key_conditions.h"
 #include "sql/plan/key_lists.h"
 #include "sql/plan/token_searches.h"
+#include "sql/plan/virtual_scans.h"
 
 namespace baton::sql::plan {
 namespace {
 
-constexpr double kVirtualTableRows = 100;
 constexpr double kEntriesInStripe = 5000;
 constexpr std::size_t kMostAlternatives = 16;
 // The rows that pass a filter are often clustered in an index's order, so a scan for the first few
@@ -399,12 +399,7 @@ NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
     return in_union_ ? gated(rows, conjunction(allowed_by_checks(*this, scan, request.filters)))
                      : rows;
   }
-  const double build = kVirtualTableRows * cost::kBatchedLookup;
-  NodePtr node = make_node({VirtualScan{&scan},
-                            {},
-                            keep_needed(scan.columns, request.needed | columns_of(request.filters)),
-                            {kVirtualTableRows, build, build}});
-  return filter(std::move(node), std::move(request.filters), request.needed);
+  return plan_virtual_scan(*this, scan, std::move(request));
 }
 
 }  // namespace baton::sql::plan

@@ -150,7 +150,7 @@ const Expr* Planner::computed_sort_key(ColumnId column) const {
 
 bool Planner::reads_indexed_tables(const bound::Rel& rel, Through through) const {
   if (const auto* scan = rel.as<bound::Scan>()) {
-    return !scan->table->indexes.empty();
+    return !scan->table->indexes.empty() || !scan->table->virtual_keys.empty();
   }
   if (const auto* sets = rel.as<bound::ExpandSets>(); sets != nullptr && sets->past_of != nullptr) {
     return !sets->past_of->indexes.empty();

@@ -6,24 +6,22 @@ namespace baton::sql::system {
 namespace {
 
 template <typename Visit>
-void for_each_constraint(const catalog::Catalog& catalog, Visit visit) {
-  for (const catalog::TablePtr& table : catalog.tables()) {
+void for_each_constraint(const auto& tables, Visit visit) {
+  for (const auto& table : tables) {
     for (const catalog::Index& index : table->indexes) {
       if (index.constraint != catalog::IndexConstraint::kNone) {
         visit({index.constraint_oid, index.name,
                index.is_exclusion()          ? 'x'
                : index.is_declared_primary() ? 'p'
                                              : 'u',
-               index.uses, true, table.get(), &index});
+               index.uses, true, &*table, &index});
       }
     }
     for (const catalog::Check& check : table->checks) {
-      visit(
-          {check.oid, check.name, 'c', check.uses, check.validated, table.get(), nullptr, &check});
+      visit({check.oid, check.name, 'c', check.uses, check.validated, &*table, nullptr, &check});
     }
     for (const catalog::ForeignKey& key : table->foreign_keys) {
-      visit({key.oid, key.name, 'f', key.columns, key.validated, table.get(), nullptr, nullptr,
-             &key});
+      visit({key.oid, key.name, 'f', key.columns, key.validated, &*table, nullptr, nullptr, &key});
     }
   }
 }
@@ -32,13 +30,20 @@ void for_each_constraint(const catalog::Catalog& catalog, Visit visit) {
 
 std::vector<Constraint> all_constraints(const catalog::Catalog& catalog) {
   std::vector<Constraint> all;
-  for_each_constraint(catalog, [&](const Constraint& constraint) { all.push_back(constraint); });
+  for_each_constraint(catalog.tables(),
+                      [&](const Constraint& constraint) { all.push_back(constraint); });
+  return all;
+}
+
+std::vector<Constraint> constraints_of(std::span<const catalog::Table* const> tables) {
+  std::vector<Constraint> all;
+  for_each_constraint(tables, [&](const Constraint& constraint) { all.push_back(constraint); });
   return all;
 }
 
 std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catalog::Oid oid) {
   std::optional<Constraint> found;
-  for_each_constraint(catalog, [&](const Constraint& constraint) {
+  for_each_constraint(catalog.tables(), [&](const Constraint& constraint) {
     if (constraint.oid == oid) {
       found = constraint;
     }
@@ -46,13 +51,13 @@ std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catal
   return found;
 }
 
-std::vector<NotNull> all_not_nulls(const catalog::Catalog& catalog) {
+std::vector<NotNull> not_nulls_of(std::span<const catalog::Table* const> tables) {
   std::vector<NotNull> all;
-  for (const catalog::TablePtr& table : catalog.tables()) {
+  for (const catalog::Table* table : tables) {
     for (const catalog::ColumnPosition position : table->live_columns()) {
       if (table->kind == catalog::TableKind::kTable && table->columns[position].not_null) {
         all.push_back({fmt::format("{}_{}_{}_not_null", table->schema, table->oid, position + 1),
-                       table.get(), &table->columns[position]});
+                       table, &table->columns[position]});
       }
     }
   }

@@ -33,6 +33,7 @@ struct Constraint {
 };
 
 std::vector<Constraint> all_constraints(const catalog::Catalog& catalog);
+std::vector<Constraint> constraints_of(std::span<const catalog::Table* const> tables);
 std::optional<Constraint> find_constraint(const catalog::Catalog& catalog, catalog::Oid oid);
 
 // information_schema, unlike pg_constraint, lists each NOT NULL of a user's table as a check.
@@ -41,7 +42,7 @@ struct NotNull {
   const catalog::Table* table;
   const catalog::Column* column;
 };
-std::vector<NotNull> all_not_nulls(const catalog::Catalog& catalog);
+std::vector<NotNull> not_nulls_of(std::span<const catalog::Table* const> tables);
 
 // Tools look for foreign keys only on tables with triggers, which is how PostgreSQL keeps them.
 inline bool has_triggers(const catalog::Table& table) {

@@ -5,6 +5,7 @@
 #include "sql/system/comments.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
+#include "sql/system/wanted_tables.h"
 #include "sql/system/well_known.h"
 #include "types/range.h"
 
@@ -64,10 +65,19 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
                        {"typtypmod", -1},
                        {"typcollation", collation_of(type.id)}});
   };
+  const auto oid = wanted_value(context, catalog::VirtualKey::kTypeOid);
+  const auto name = wanted_value(context, catalog::VirtualKey::kTypeName);
   for (const types::TypeInfo& type : types::all_types()) {
-    start(type).finish();
+    if ((!oid || oid->as_int() == types::oid_of(type.id)) &&
+        (!name || name->as_bytes() == type.name)) {
+      start(type).finish();
+    }
   }
   for (const types::EnumType& type : context.catalog.enums()) {
+    if (oid && types::object_of(types::type_with_oid(static_cast<catalog::Oid>(oid->as_int()))) !=
+                   type.oid) {
+      continue;
+    }
     for (const types::TypeId id : {type.id(), types::array_of(type.id())}) {
       start(types::type_info(id))
           .set({{"typname", (id == type.id() ? "" : "_") + type.name},
@@ -76,7 +86,7 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
           .finish();
     }
   }
-  for (const catalog::TablePtr& table : context.catalog.tables()) {
+  for (const catalog::Table* table : wanted_tables(context)) {
     if (!has_row_type(*table)) {
       continue;
     }

@@ -4,6 +4,7 @@
 #include "sql/system/definitions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
+#include "sql/system/wanted_tables.h"
 
 namespace baton::sql::system {
 namespace {
@@ -91,7 +92,7 @@ void check_constraints_rows(const VirtualContext& context, RowSink& sink) {
       set_name(rows, context, "constraint", *constraint.table, constraint.name).finish();
     }
   }
-  for (const auto& [name, table, column] : all_not_nulls(context.catalog)) {
+  for (const auto& [name, table, column] : not_nulls_of(wanted_tables(context))) {
     if (is_owned(context, *table)) {
       rows.start({{"check_clause", column->name + " IS NOT NULL"}});
       set_name(rows, context, "constraint", *table, name).finish();

@@ -181,7 +181,7 @@ class Dependencies {
 
 void pg_class_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Table* table : wanted_tables(context, {.oid = "oid", .name = "relname"})) {
+  for (const Table* table : wanted_tables(context)) {
     if (table->kind == TableKind::kDomain) {
       continue;
     }
@@ -221,7 +221,7 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Table* table : wanted_tables(context, {"attrelid"})) {
+  for (const Table* table : wanted_tables(context)) {
     if (table->kind == TableKind::kDomain) {
       continue;
     }
@@ -262,7 +262,7 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_attrdef_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Table* table : wanted_tables(context, {"adrelid"})) {
+  for (const Table* table : wanted_tables(context)) {
     for (const ColumnPosition position : table->live_columns()) {
       const Column& column = table->columns[position];
       if (!column.default_sql.empty() || column.is_generated()) {
@@ -279,7 +279,7 @@ void pg_attrdef_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_index_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Table* table : wanted_tables(context, {"indrelid"})) {
+  for (const Table* table : wanted_tables(context)) {
     for (const Index& index : table->indexes) {
       const auto vector = [&](TypeId element, auto number) {
         return rows.numbers(element, 0, index.parts, number);
@@ -316,7 +316,7 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Constraint& constraint : all_constraints(context.catalog)) {
+  for (const Constraint& constraint : constraints_of(wanted_tables(context))) {
     const bool is_inherited =
         ddl::is_inherited_constraint(context.catalog, *constraint.table, constraint.name);
     rows.start({{"oid", constraint.oid},

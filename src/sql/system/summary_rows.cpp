@@ -24,10 +24,7 @@ std::vector<const Table*> tables_of(const VirtualContext& context,
                                     std::initializer_list<TableKind> kinds,
                                     bool with_materialized = false) {
   std::vector<const Table*> tables;
-  const Subject subject = context.table.schema == catalog::kInformationSchema
-                              ? Subject{{}, "table_schema", "table_name"}
-                              : Subject{{}, "schemaname", "tablename"};
-  for (const Table* table : wanted_tables(context, subject)) {
+  for (const Table* table : wanted_tables(context)) {
     if (std::ranges::find(kinds, table->kind) != kinds.end() &&
         (with_materialized || !table->is_materialized())) {
       tables.push_back(table);
@@ -319,7 +316,7 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
 
 void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Constraint& constraint : all_constraints(context.catalog)) {
+  for (const Constraint& constraint : constraints_of(wanted_tables(context))) {
     if (constraint.table->is_type() || constraint.type == 'x') {
       continue;
     }
@@ -337,7 +334,7 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
              {"initially_deferred", constraint.is_deferred() ? "YES" : "NO"}})
         .finish();
   }
-  for (const NotNull& check : all_not_nulls(context.catalog)) {
+  for (const NotNull& check : not_nulls_of(wanted_tables(context))) {
     if (is_listed(context, *check.table, ~catalog::kSelect)) {
       start_with_constraint(rows, context, *check.table, check.name)
           .set({{"constraint_type", "CHECK"},
@@ -351,7 +348,7 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
 
 void key_column_usage_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Constraint& constraint : all_constraints(context.catalog)) {
+  for (const Constraint& constraint : constraints_of(wanted_tables(context))) {
     if (constraint.check != nullptr || constraint.type == 'x' ||
         !is_listed(context, *constraint.table)) {
       continue;

@@ -29,9 +29,10 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {2603, "pg_amproc", no_rows,
      "oid:oid amprocfamily:oid amproclefttype:oid amprocrighttype:oid amprocnum:int2 "
      "amproc:regproc"},
-    {2604, "pg_attrdef", pg_attrdef_rows, "oid:oid adrelid:oid adnum:int2 adbin:pg_node_tree"},
+    {2604, "pg_attrdef", pg_attrdef_rows,
+     "oid:oid adrelid:oid:table adnum:int2 adbin:pg_node_tree"},
     {1249, "pg_attribute", pg_attribute_rows,
-     "attrelid:oid attname:name atttypid:oid attstattarget:int4 attlen:int2 attnum:int2 "
+     "attrelid:oid:table attname:name atttypid:oid attstattarget:int4 attlen:int2 attnum:int2 "
      "attndims:int4 attcacheoff:int4 atttypmod:int4 attbyval:bool attalign:char attstorage:char "
      "attcompression:char attnotnull:bool atthasdef:bool atthasmissing:bool attidentity:char "
      "attgenerated:char attisdropped:bool attislocal:bool attinhcount:int4 attcollation:oid "
@@ -45,7 +46,8 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {2605, "pg_cast", no_rows,
      "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
     {1259, "pg_class", pg_class_rows,
-     "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid relowner:oid relam:oid "
+     "oid:oid:table relname:name:name relnamespace:oid reltype:oid reloftype:oid relowner:oid "
+     "relam:oid "
      "relfilenode:oid reltablespace:oid relpages:int4 reltuples:float4 relallvisible:int4 "
      "reltoastrelid:oid relhasindex:bool relisshared:bool relpersistence:char relkind:char "
      "relnatts:int2 relchecks:int2 relhasrules:bool relhastriggers:bool relhassubclass:bool "
@@ -58,7 +60,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "colliculocale:text collversion:text"},
     {2606, "pg_constraint", pg_constraint_rows,
      "oid:oid conname:name connamespace:oid contype:char condeferrable:bool condeferred:bool "
-     "convalidated:bool conrelid:oid contypid:oid conindid:oid conparentid:oid confrelid:oid "
+     "convalidated:bool conrelid:oid:table contypid:oid conindid:oid conparentid:oid confrelid:oid "
      "confupdtype:char confdeltype:char confmatchtype:char conislocal:bool coninhcount:int4 "
      "connoinherit:bool conkey:_int2 confkey:_int2 conpfeqop:_oid conppeqop:_oid conffeqop:_oid "
      "confdelsetcols:_int2 conexclop:_oid conbin:pg_node_tree"},
@@ -98,13 +100,13 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "srvoptions:_text"},
     {3118, "pg_foreign_table", no_rows, "ftrelid:oid ftserver:oid ftoptions:_text"},
     {2610, "pg_index", pg_index_rows,
-     "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
+     "indexrelid:oid:table indrelid:oid:table indnatts:int2 indnkeyatts:int2 indisunique:bool "
      "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool indimmediate:bool "
      "indisclustered:bool indisvalid:bool indcheckxmin:bool indisready:bool indislive:bool "
      "indisreplident:bool indkey:int2vector indcollation:oidvector indclass:oidvector "
      "indoption:int2vector indexprs:pg_node_tree indpred:pg_node_tree"},
     {12043, "pg_indexes", pg_indexes_rows,
-     "schemaname:name tablename:name indexname:name tablespace:name indexdef:text"},
+     "schemaname:name:schema tablename:name:name indexname:name tablespace:name indexdef:text"},
     {2611, "pg_inherits", pg_inherits_rows,
      "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
     {3394, "pg_init_privs", pg_init_privs_rows,
@@ -114,7 +116,8 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "laninline:oid lanvalidator:oid lanacl:_aclitem"},
     {2995, "pg_largeobject_metadata", no_rows, "oid:oid lomowner:oid lomacl:_aclitem"},
     {12038, "pg_matviews", pg_matviews_rows,
-     "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool "
+     "schemaname:name:schema matviewname:name:name matviewowner:name tablespace:name "
+     "hasindexes:bool "
      "ispopulated:bool definition:text"},
     {2615, "pg_namespace", pg_namespace_rows, "oid:oid nspname:name nspowner:oid nspacl:_aclitem"},
     {2616, "pg_opclass", pg_opclass_rows,
@@ -171,13 +174,14 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
      "seqcache:int8 seqcycle:bool"},
     {12048, "pg_sequences", pg_sequences_rows,
-     "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 "
+     "schemaname:name:schema sequencename:name:name sequenceowner:name data_type:regtype "
+     "start_value:int8 "
      "min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8 last_value:int8"},
     {catalog::kShadowTable, "pg_shadow", pg_shadow_rows, kUserColumns},
     {2396, "pg_shdescription", no_rows, "objoid:oid classoid:oid description:text"},
     {3592, "pg_shseclabel", no_rows, "objoid:oid classoid:oid provider:text label:text"},
     {12170, "pg_statio_all_tables", pg_statio_all_tables_rows,
-     "relid:oid schemaname:name relname:name heap_blks_read:int8 heap_blks_hit:int8 "
+     "relid:oid schemaname:name:schema relname:name:name heap_blks_read:int8 heap_blks_hit:int8 "
      "idx_blks_read:int8 idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 "
      "tidx_blks_read:int8 tidx_blks_hit:int8"},
     {12053, "pg_stats", no_rows,
@@ -188,7 +192,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
      "stxkeys:int2vector stxkind:_char stxexprs:pg_node_tree"},
     {12033, "pg_tables", pg_tables_rows,
-     "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
+     "schemaname:name:schema tablename:name:name tableowner:name tablespace:name hasindexes:bool "
      "hasrules:bool hastriggers:bool rowsecurity:bool"},
     {1213, "pg_tablespace", pg_tablespace_rows,
      "oid:oid spcname:name spcowner:oid spcacl:_aclitem spcoptions:_text"},
@@ -210,7 +214,8 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {3764, "pg_ts_template", no_rows,
      "oid:oid tmplname:name tmplnamespace:oid tmplinit:regproc tmpllexize:regproc"},
     {1247, "pg_type", pg_type_rows,
-     "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2 typbyval:bool typtype:char "
+     "oid:oid:type typname:name:typename typnamespace:oid typowner:oid typlen:int2 typbyval:bool "
+     "typtype:char "
      "typcategory:char typispreferred:bool typisdefined:bool typdelim:char typrelid:oid "
      "typsubscript:regproc typelem:oid typarray:oid typinput:regproc typoutput:regproc "
      "typreceive:regproc typsend:regproc typmodin:regproc typmodout:regproc typanalyze:regproc "
@@ -219,18 +224,18 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {12014, "pg_user", pg_user_rows, kUserColumns},
     {1418, "pg_user_mapping", no_rows, "oid:oid umuser:oid umserver:oid umoptions:_text"},
     {12028, "pg_views", pg_views_rows,
-     "schemaname:name viewname:name viewowner:name definition:text"},
+     "schemaname:name:schema viewname:name:name viewowner:name definition:text"},
 });
 
 constexpr auto kInformationTables = std::to_array<Definition>({
     {13001, "schemata", schemata_rows, "catalog_name:name schema_name:name schema_owner:name"},
     {13002, "tables", tables_rows,
-     "table_catalog:name table_schema:name table_name:name table_type:varchar "
+     "table_catalog:name table_schema:name:schema table_name:name:name table_type:varchar "
      "self_referencing_column_name:name reference_generation:varchar "
      "user_defined_type_catalog:name user_defined_type_schema:name user_defined_type_name:name "
      "is_insertable_into:varchar is_typed:varchar commit_action:varchar"},
     {13003, "columns", columns_rows,
-     "table_catalog:name table_schema:name table_name:name column_name:name "
+     "table_catalog:name table_schema:name:schema table_name:name:name column_name:name "
      "ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar "
      "character_maximum_length:int4 character_octet_length:int4 numeric_precision:int4 "
      "numeric_precision_radix:int4 numeric_scale:int4 datetime_precision:int4 "
@@ -245,11 +250,11 @@ constexpr auto kInformationTables = std::to_array<Definition>({
      "generation_expression:varchar is_updatable:varchar"},
     {13004, "table_constraints", table_constraints_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
-     "table_schema:name table_name:name constraint_type:varchar is_deferrable:varchar "
+     "table_schema:name:schema table_name:name:name constraint_type:varchar is_deferrable:varchar "
      "initially_deferred:varchar enforced:varchar nulls_distinct:varchar"},
     {13005, "key_column_usage", key_column_usage_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
-     "table_schema:name table_name:name column_name:name ordinal_position:int4 "
+     "table_schema:name:schema table_name:name:name column_name:name ordinal_position:int4 "
      "position_in_unique_constraint:int4"},
     {13008, "check_constraints", check_constraints_rows,
      "constraint_catalog:name constraint_schema:name constraint_name:name check_clause:varchar"},
@@ -290,12 +295,21 @@ catalog::Table make_table(const Definition& definition, catalog::Oid schema) {
                        .name = std::string(definition.name),
                        .kind = catalog::TableKind::kSystem,
                        .virtual_rows = definition.rows};
+  using enum catalog::VirtualKey;
+  const std::map<std::string, catalog::VirtualKey> keys{{"table", kOid},
+                                                        {"name", kName},
+                                                        {"schema", kSchemaName},
+                                                        {"type", kTypeOid},
+                                                        {"typename", kTypeName}};
   const std::vector<std::string> columns = absl::StrSplit(std::string(definition.columns), ' ');
   for (const std::string& column : columns) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(column, ':');
-    const types::TypeInfo* type = types::find_type(parts.second);
-    CHECK(type != nullptr, "{} has a column of unknown type {}", table.name, parts.second);
-    table.columns.push_back({.name = parts.first, .type = type->id});
+    const std::vector<std::string> parts = absl::StrSplit(column, ':');
+    const types::TypeInfo* type = types::find_type(parts.at(1));
+    CHECK(type != nullptr, "{} has a column of unknown type {}", table.name, parts[1]);
+    if (parts.size() > 2) {
+      table.virtual_keys.emplace_back(table.columns.size(), keys.at(parts[2]));
+    }
+    table.columns.push_back({.name = parts[0], .type = type->id});
   }
   return table;
 }

@@ -11,7 +11,9 @@ struct Definition {
   catalog::Oid oid;
   std::string_view name;
   catalog::VirtualRows rows;
-  std::string_view columns;  // Each is name:type.
+  // Each is name:type. One that wanted_tables() goes by is name:type:key, with a key of "table",
+  // "name", "schema", "type" or "typename".
+  std::string_view columns;
 };
 
 catalog::Table make_table(const Definition& definition,

@@ -3,18 +3,20 @@
 #include <algorithm>
 #include <optional>
 
+#include "types/type_oids.h"
+
 namespace baton::sql::system {
 
-std::vector<const catalog::Table*> wanted_tables(const catalog::VirtualContext& context,
-                                                 const Subject& subject) {
-  const auto value_of = [&](std::string_view column) -> std::optional<types::Value> {
-    for (const auto& [position, value] : context.equalities) {
-      if (context.table.columns[position].name == column && !value.is_null()) {
-        return value;
-      }
-    }
-    return std::nullopt;
-  };
+std::optional<types::Value> wanted_value(const catalog::VirtualContext& context,
+                                         catalog::VirtualKey key) {
+  const auto found =
+      std::ranges::find_if(context.keys, [&](const auto& each) { return each.first == key; });
+  return found != context.keys.end() ? std::optional(found->second) : std::nullopt;
+}
+
+std::vector<const catalog::Table*> wanted_tables(const catalog::VirtualContext& context) {
+  using enum catalog::VirtualKey;
+  const auto value_of = [&](catalog::VirtualKey key) { return wanted_value(context, key); };
   const catalog::Catalog& catalog = context.catalog;
   std::vector<const catalog::Table*> tables;
   const auto add = [&](catalog::Relation relation) {
@@ -22,14 +24,24 @@ std::vector<const catalog::Table*> wanted_tables(const catalog::VirtualContext& 
       tables.push_back(relation.table);
     }
   };
-  const std::optional<types::Value> name = value_of(subject.name);
+  const std::optional<types::Value> name = value_of(kName);
   const auto add_from = [&](const catalog::Schema& schema) {
     name ? add(catalog.find_relation(schema.oid, name->as_bytes()))
          : void(std::ranges::for_each(catalog.relations_in(schema.oid), add));
   };
-  if (const std::optional<types::Value> oid = value_of(subject.oid)) {
+  // A domain's constraints say that they are of relation zero.
+  if (const std::optional<types::Value> oid = value_of(kOid); oid && oid->as_int() != 0) {
     add(catalog.find_relation(static_cast<catalog::Oid>(oid->as_int())));
-  } else if (const std::optional<types::Value> schema = value_of(subject.schema_name)) {
+  } else if (const std::optional<types::Value> type = value_of(kTypeOid)) {
+    add(catalog.find_relation(
+        types::object_of(types::type_with_oid(static_cast<catalog::Oid>(type->as_int())))));
+  } else if (const std::optional<types::Value> type_name = value_of(kTypeName)) {
+    const std::string_view text = type_name->as_bytes();
+    for (const catalog::Schema& schema : catalog.schemas()) {
+      add(catalog.find_relation(schema.oid, text));
+      add(catalog.find_relation(schema.oid, text.substr(text.starts_with('_') ? 1 : 0)));
+    }
+  } else if (const std::optional<types::Value> schema = value_of(kSchemaName)) {
     if (const catalog::Schema* found = catalog.find_schema(schema->as_bytes())) {
       add_from(*found);
     }

@@ -6,6 +6,7 @@
 #include "sql/session/environment.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/system_tables.h"
+#include "sql/system/wanted_tables.h"
 #include "types/datetime/calendar.h"
 
 namespace baton::sql {
@@ -149,7 +150,7 @@ template <typename Visit>
 void for_each_table(const VirtualContext& context, RowSink& sink, Visit visit) {
   Usage::Totals usage = engine_of(context).usage.totals();
   RowBuilder rows(context, sink);
-  for (const catalog::TablePtr& table : context.catalog.tables()) {
+  for (const catalog::Table* table : system::wanted_tables(context)) {
     const auto start = [&]() -> RowBuilder& {
       return start_with_nulls(rows, context)
           .set({{"relid", table->oid},
@@ -239,14 +240,16 @@ void statement_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 constexpr std::string_view kTableColumns =
-    "relid:oid schemaname:name relname:name seq_scan:int8 seq_tup_read:int8 idx_scan:int8 "
+    "relid:oid schemaname:name relname:name:name "
+    "seq_scan:int8 seq_tup_read:int8 idx_scan:int8 "
     "idx_tup_fetch:int8 n_tup_ins:int8 n_tup_upd:int8 n_tup_del:int8 n_tup_hot_upd:int8 "
     "n_live_tup:int8 n_dead_tup:int8 n_mod_since_analyze:int8 n_ins_since_vacuum:int8 "
     "last_vacuum:timestamptz last_autovacuum:timestamptz last_analyze:timestamptz "
     "last_autoanalyze:timestamptz vacuum_count:int8 autovacuum_count:int8 analyze_count:int8 "
     "autoanalyze_count:int8";
 constexpr std::string_view kIndexColumns =
-    "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name idx_scan:int8 "
+    "relid:oid indexrelid:oid schemaname:name relname:name:name "
+    "indexrelname:name idx_scan:int8 "
     "idx_tup_read:int8 idx_tup_fetch:int8";
 
 constexpr auto kUsageDefinitions = std::to_array<system::Definition>({
