@@ -95,11 +95,32 @@ bool Borrower::try_drop_part(Frame& frame, PageId page) {
     frame.unlatch_unchanged();
     return false;
   }
-  holdings_.note_change(page, position);
+  drop(frame);
+  return true;
+}
+
+// Left to the clock, they would have it turn several times as fast, and pack and move the others.
+void Borrower::drop_older_versions(PageId newest) {
+  constexpr std::size_t kVersionsShareDivisor = 32;
+  const PageId page{raw(newest) - frames_.capacity() / kVersionsShareDivisor};
+  Frame* const frame =
+      is_version_page(page) && frames_.is_nearly_full() ? frames_.find(page) : nullptr;
+  if (frame == nullptr || frame->usage().uses().was_read || frame->usage().is_proven() ||
+      !frame->try_latch()) {
+    return;
+  }
+  if (frame->page() != page) {
+    return frame->unlatch_unchanged();
+  }
+  drop(*frame);
+}
+
+// The frame is latched.
+void Borrower::drop(Frame& frame) {
+  holdings_.note_change(frame.page(), page_lsn(frame.data()));
   frames_.remove(frame);
   frame.unlatch();
   evictor_.try_free(frame);  // If a write has claimed it, the clock frees it later.
-  return true;
 }
 
 std::shared_ptr<Borrower::Arrival> Borrower::request(const Sought& sought, Need need,

@@ -98,6 +98,10 @@ class Borrower {
             absl::FunctionRef<std::string()> list, Held& held);
   static void end_skip(Arrival& held);
 
+  // For replay on a node that stores nothing, before it makes that version page. Readers mostly
+  // want the newest, so in a full pool an older one that none has used gives it its place.
+  void drop_older_versions(PageId newest);
+
   std::uint64_t pages_borrowed() const { return borrowed_; }
   std::uint64_t pages_repaired() const { return repaired_; }
 
@@ -120,6 +124,7 @@ class Borrower {
   Frame* install(Arrival& arrival, Form form);
   bool enter_pool(Arrival& arrival, Frame& frame);
   Frame* complete(Arrival& arrival, Frame& copy);
+  void drop(Frame& frame);
   // These need mutex_.
   bool prefers_part(PageId page);
   bool try_drop_part(Frame& frame, PageId page);

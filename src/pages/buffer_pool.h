@@ -150,6 +150,8 @@ class BufferPool {
 
   // These give addresses for prefetching into the CPU's cache, and for nothing else. The guess
   // does not wait to see whose the frame is.
+  void prefetch_bucket(PageId page) const { frames_.prefetch_bucket(page); }
+  void prefetch_frame(PageId page) const { frames_.prefetch_frame(page); }
   const char* guess_address(PageId page) const {
     const Frame* frame = frames_.guess(page);
     return frame != nullptr ? frame->data() : nullptr;

@@ -23,6 +23,16 @@ class FrameUsage {
     }
   }
   void note_change() { was_changed_.store(true, kRelaxed); }
+  // Setting these back makes the uses in between count for nothing.
+  struct Uses {
+    bool was_read;
+    bool was_changed;
+  };
+  Uses uses() const { return {was_read_.load(kRelaxed), was_changed_.load(kRelaxed)}; }
+  void set_uses(Uses uses) {
+    was_read_.store(uses.was_read, kRelaxed);
+    was_changed_.store(uses.was_changed, kRelaxed);
+  }
 
   // About how many frames like this a block would hold. The denser, the more a use earns.
   int density() const { return density_.load(kRelaxed); }

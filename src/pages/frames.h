@@ -54,6 +54,9 @@ class Frames {
   }
   // The frame that most likely holds the page, found without reading any frame.
   Frame* guess(PageId page) const { return bucket(page).load(std::memory_order_acquire); }
+  // These start the loads that lead to a page's frame, the second once the first has had time.
+  void prefetch_bucket(PageId page) const { __builtin_prefetch(&bucket(page)); }
+  void prefetch_frame(PageId page) const { __builtin_prefetch(guess(page)); }
   // Never misses.
   Frame* find(PageId page);
   // Returns what `act` does, or false if the page has a frame. It gets none while that runs.

@@ -111,7 +111,8 @@ Holdings::Holdings(const Folder& folder, LocalStore& local, const ShardList& lis
       filled_(kept_.load()),
       held_(kept_.load()),
       change_mask_(count_change_entries(folder) - 1),
-      changes_((change_mask_ + 1) * sizeof(std::atomic<Lsn>)),
+      changes_((change_mask_ + 1) * sizeof(std::atomic<Lsn>),
+               io::Mapping::HugePages{keeping() != Keeping::kEverything}),
       any_change_(local.last_checkpoint().redo) {
   for (const PageId hole : list.holes) {
     if (!local.has(hole)) {

@@ -48,6 +48,7 @@ class Holdings final : public PageStore {
   void prepare();
 
   Keeping keeping() const { return folder_.keeping(); }
+  bool keeps_log() const { return folder_.keeps_log(); }
   const PageFormat* format() const { return local_.format(); }
   bool lacks(PageId page) const;
   // Whether replay should make this page when the log gives it new contents.
@@ -63,6 +64,12 @@ class Holdings final : public PageStore {
 
   Lsn needed_for(PageId page) const;
   void note_change(PageId page, Lsn position);
+  // Starts the load that those two need, on a node that lacks most pages.
+  void prefetch_change(PageId page) const {
+    if (keeping() != Keeping::kEverything) {
+      __builtin_prefetch(&last_change(page), 1);
+    }
+  }
 
   // The stored page cannot be read, and reflects nothing after `saved`.
   void lose(PageId page, Lsn saved);

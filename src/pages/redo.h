@@ -21,6 +21,9 @@ class Redo {
     for (const auto& arrival : held_) {
       Borrower::end_skip(*arrival);
     }
+    for (const auto& [usage, before] : unnoticed_) {
+      usage->set_uses(before);
+    }
   }
 
   // As BufferPool::write() and create(), but they never wait for a peer. Nothing means skip it.
@@ -40,6 +43,14 @@ class Redo {
       return made;
     };
     Holdings& holdings = pool_.holdings();
+    if (holdings.keeping() == Keeping::kNothing) {
+      // Most records are for an absent page, and trying to latch it first costs as much again.
+      if (Frame* frame = pool_.frames_.find_quickly(page); frame != nullptr) {
+        leave_unnoticed(*frame);
+      } else if (pool_.borrower_.skip(page, record_, Borrower::Part::kChange, list, held_)) {
+        return std::nullopt;
+      }
+    }
     while (true) {
       try {
         if (holdings.is_lost(page)) [[unlikely]] {
@@ -84,13 +95,28 @@ class Redo {
             page, record_, Borrower::Part::kFresh, [] { return std::string(); }, held_)) {
       return std::nullopt;
     }
-    return pool_.create(page);
+    if (!pool_.holdings().keeps_log() && is_version_page(page)) {
+      pool_.borrower_.drop_older_versions(page);
+    }
+    std::optional<WriteGuard> guard = pool_.create(page);
+    if (Frame* frame = pool_.holdings().keeps_log() ? nullptr : pool_.frames_.find_quickly(page)) {
+      unnoticed_.emplace_back(&frame->usage(), FrameUsage::Uses{});
+    }
+    return guard;
   }
 
  private:
+  // A borrowing replica never leads, so only its readers say which pages are worth their place.
+  void leave_unnoticed(Frame& frame) {
+    if (!pool_.holdings().keeps_log()) {
+      unnoticed_.emplace_back(&frame.usage(), frame.usage().uses());
+    }
+  }
+
   BufferPool& pool_;
   const log::Record& record_;
   Borrower::Held held_;
+  absl::InlinedVector<std::pair<FrameUsage*, FrameUsage::Uses>, 4> unnoticed_;
 };
 
 }  // namespace baton::pages

@@ -32,6 +32,8 @@ class RowCache {
   // False until a row has been offered.
   bool is_in_use() const { return is_in_use_.load(); }
 
+  // The scratch page that would have the row.
+  PageId page_of(TreeId tree, std::string_view key) const { return place_of(tree, key).page; }
   void prefetch(TreeId tree, std::string_view key) const;
   // As copy_entry(), but absence says nothing.
   bool find(TreeId tree, std::string_view key, Stamp& stamp, std::string& value) const;

@@ -62,6 +62,11 @@ class StripeCache {
       ++changes_to(page);
     }
   }
+  void prefetch_change(PageId page) const {
+    if (is_in_use()) {
+      __builtin_prefetch(&changes_to(page), 1);
+    }
+  }
   // It differs from an earlier one if the page may have changed meanwhile.
   std::uint64_t mark_of(PageId page) const {
     return is_in_use() ? std::uint64_t{changes_to(page).load()} + 1 : 0;
