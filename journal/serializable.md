@@ -1,6 +1,6 @@
 # SERIALIZABLE writers and fresh reads: a design
 
-**None of this is built.** A serializable writer still gets 0A000. `models/serializable.pml` checks the rules of the first part, and catches eight ways to break them.
+`models/serializable.pml` checks the rules of the first part, and catches eight ways to break them.
 
 ## Problem
 

@@ -112,7 +112,7 @@ bool ParentFinder::lock(const WriteContext& context, std::span<const Value> valu
 bool ParentFinder::lock_in_snapshot(txn::Transaction& transaction) {
   const txn::View snapshot = transaction.begin_statement(txn::Transaction::Intent::kWrite);
   std::string found;
-  if (!snapshot.of(index_->tree).read(key_, found)) {
+  if (!snapshot.of(index_->tree).for_use(txn::ReadUse::kUnderLock).read(key_, found)) {
     return false;
   }
   const bool is_primary = index_->is_primary();

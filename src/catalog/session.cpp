@@ -45,6 +45,21 @@ SqlError outdated_shape(std::string_view relation) {
       .with_hint("Retry the transaction.");
 }
 
+Session::Session(Manager& manager, txn::Transaction& transaction)
+    : manager_(manager), transaction_(transaction) {
+  transaction.set_schema_check([this] { return check_schema_reads(); });
+}
+
+Lsn Session::check_schema_reads() {
+  const txn::View newest = transaction_.newest_committed_view();
+  if (!schema_reads_.empty()) {
+    const CatalogPtr seen =
+        transaction_.has_snapshot() ? manager_.committed(transaction_.committed_view()) : nullptr;
+    schema_reads_.require_same(seen.get(), *manager_.committed(newest));
+  }
+  return newest.schema_version();
+}
+
 // The written rows are locked, so the newest view differs in them only by having all of our writes.
 const CatalogPtr& Session::with_own_changes(const txn::View& view, Own& own) {
   if (!own.catalog || own.version != view.schema_version()) {
@@ -238,6 +253,7 @@ void Session::end_transaction() {
   deferred_.clear();
   temporary_.forget_unused_counters();
   rolled_back_to_savepoint();
+  schema_reads_.clear();
   wrote_catalog_ = logs_writes_ = has_unlogged_writes_ = false;
   routines_checked_.clear();
   if (!adopted_.empty()) {
@@ -247,6 +263,9 @@ void Session::end_transaction() {
 }
 
 void Session::rolled_back_to_savepoint() {
+  if (SchemaReads* reads = schema_reads()) {
+    reads->note_all_of_newest();  // An error may have told of anything, and DDL has lost its locks.
+  }
   if (wrote_catalog_ || temporary_.has_been_undone()) {
     own_ = own_newest_ = {};
     forget_catalogs();

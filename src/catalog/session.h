@@ -22,6 +22,7 @@
 #include "catalog/catalog.h"
 #include "catalog/deferred_checks.h"
 #include "catalog/manager.h"
+#include "catalog/schema_reads.h"
 #include "catalog/temporary_shapes.h"
 #include "txn/transaction.h"
 
@@ -47,8 +48,10 @@ class Session {
     const Oid before_;
   };
 
-  Session(Manager& manager, txn::Transaction& transaction)
-      : manager_(manager), transaction_(transaction) {}
+  Session(Manager& manager, txn::Transaction& transaction);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() { transaction_.set_schema_check(nullptr); }
 
   Manager& manager() const { return manager_; }
   txn::Transaction& transaction() const { return transaction_; }
@@ -62,6 +65,8 @@ class Session {
   Counter& counter(CounterId id) {
     return is_temporary(raw(id)) ? temporary_.counter(id) : manager_.counters().find(id);
   }
+  // Where a serializable writer notes what it reads of the catalog. Null for any other.
+  SchemaReads* schema_reads() { return transaction_.validates_reads() ? &schema_reads_ : nullptr; }
   // Needed only once a table has a trigger.
   void set_triggers(TriggerHost& host) { triggers_ = &host; }
   bool has_triggers() const { return triggers_ != nullptr; }
@@ -194,6 +199,7 @@ class Session {
     }
   }
   void refresh(const txn::View& view);
+  Lsn check_schema_reads();
   const CatalogPtr& with_own_changes(const txn::View& view, Own& own);
   bool is_newest(const Table& table, const Catalog& newest) const;
   bool is_newest_in_tree(const Catalog& catalog, const Table& table, const Catalog& newest) const;
@@ -206,6 +212,7 @@ class Session {
   Manager& manager_;
   txn::Transaction& transaction_;
   DeferredChecks deferred_;
+  SchemaReads schema_reads_;
   TemporaryShapes temporary_{transaction_};
   TriggerHost* triggers_ = nullptr;
   const InPast* past_ = nullptr;

@@ -106,7 +106,7 @@ void SideScan::seek(std::string_view row_key) {
   if (scan_) {
     scan_->restart(range);
   } else {
-    scan_.emplace(view_.of(tree_), range, direction_).only_read();
+    scan_.emplace(view_.of(tree_).for_use(txn::ReadUse::kOfReadRow), range, direction_).only_read();
   }
   is_placed_ = true;
 }

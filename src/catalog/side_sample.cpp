@@ -15,7 +15,7 @@ std::vector<bool> columns_in_side_tree(const txn::View& view, const Table& table
   for (std::size_t i = 0; i < places.size(); ++i) {
     places[i] = static_cast<double>(i) / places.size();
   }
-  const txn::TreeView rows = view.of(table.tree);
+  const txn::TreeView rows = view.of(table.tree).for_use(txn::ReadUse::kEstimate);
   const double reach = std::max(kMostSearched, kRowsAtPlace / (rows.estimate_entries() + 1));
   rows.fetch_near(places);
   RowLayouts layouts(table);

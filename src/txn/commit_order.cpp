@@ -5,6 +5,7 @@
 #include "txn/commit_time.h"
 #include "txn/id_jumps.h"
 #include "txn/outcomes.h"
+#include "txn/validator.h"
 
 namespace baton::txn {
 namespace {
@@ -24,9 +25,11 @@ Epoch loss_up_to(Epoch epoch, const log::History& history) {
 
 }  // namespace
 
-CommitOrder::CommitOrder(log::Log& log, const Snapshot& start,
+CommitOrder::CommitOrder(log::Log& log, const Snapshot& start, std::size_t page_memory_bytes,
                          std::function<void(TxnId)> before_abort)
-    : log_(log), before_abort_(std::move(before_abort)) {
+    : log_(log),
+      before_abort_(std::move(before_abort)),
+      recent_writes_(std::max<std::size_t>(page_memory_bytes / 32, 1 << 20)) {
   publish(start);
 }
 
@@ -178,7 +181,8 @@ Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
   return append_locked(type, ending);
 }
 
-Lsn CommitOrder::append_locked(log::RecordType type, Ending ending, Lsn latest) {
+Lsn CommitOrder::append_locked(log::RecordType type, Ending ending, Lsn latest,
+                               std::string_view written_keys) {
   if (type == log::RecordType::kCommit) {  // Under the lock, so times fall only if the clock does.
     stamp_commit(ending, appended_, log_.version());
   }
@@ -186,6 +190,7 @@ Lsn CommitOrder::append_locked(log::RecordType type, Ending ending, Lsn latest) 
   if (ending.position == Lsn{}) {
     return {};
   }
+  recent_writes_.add(ending.position, written_keys);
   appended_.advance(ending);
   unpublished_.push_back(ending);
   last_ending_.store(ending.position, std::memory_order_release);
@@ -195,14 +200,29 @@ Lsn CommitOrder::append_locked(log::RecordType type, Ending ending, Lsn latest) 
   return ending.position;
 }
 
-Lsn CommitOrder::append_commit(TxnId id, Lsn notified_from) {
-  return append_ending(log::RecordType::kCommit, {.id = id, .notified_from = notified_from});
+// Nearly all of the check is made outside the mutex, and so is its error.
+Lsn CommitOrder::append_if_valid(const Commit& commit, bool changed_schema, Lsn latest) {
+  while (true) {
+    if (commit.reads != nullptr) {
+      commit.reads->prepare_commit();
+    }
+    const std::scoped_lock lock(mutex_);
+    if (commit.reads == nullptr || commit.reads->allows_commit(appended_.schema_version)) {
+      return append_locked(log::RecordType::kCommit,
+                           {.id = commit.id,
+                            .changed_schema = changed_schema,
+                            .notified_from = commit.notified_from},
+                           latest, commit.written_keys);
+    }
+  }
 }
 
-Lsn CommitOrder::append_schema_change(TxnId id, Lsn notified_from, Lsn latest) {
-  const std::scoped_lock lock(mutex_);
-  return append_locked(log::RecordType::kCommit,
-                       {.id = id, .changed_schema = true, .notified_from = notified_from}, latest);
+Lsn CommitOrder::append_commit(const Commit& commit) {
+  return append_if_valid(commit, false, Lsn{UINT64_MAX});
+}
+
+Lsn CommitOrder::append_schema_change(const Commit& commit, Lsn latest) {
+  return append_if_valid(commit, true, latest);
 }
 
 void CommitOrder::secure(TxnId id) {
@@ -231,6 +251,22 @@ void CommitOrder::append_floor(const FloorRecord& record) {
 void CommitOrder::copy_appended(Snapshot& copy) {
   const std::scoped_lock lock(mutex_);
   copy = appended_;
+}
+
+bool CommitOrder::watch_from_end(RecentWrites::Watch& watch, Snapshot& copy,
+                                 std::optional<Lsn> schema_version) {
+  const std::scoped_lock lock(mutex_);
+  if (schema_version && schema_version != appended_.schema_version) {
+    return false;
+  }
+  copy = appended_;
+  recent_writes_.start(watch, appended_.position, appended_.position);
+  return true;
+}
+
+void CommitOrder::watch_from(RecentWrites::Watch& watch, Lsn position) {
+  const std::scoped_lock lock(mutex_);
+  recent_writes_.start(watch, position, appended_.position);
 }
 
 }  // namespace baton::txn

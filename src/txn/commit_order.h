@@ -15,16 +15,28 @@
 #include "base/spin_lock.h"
 #include "log/log.h"
 #include "runtime/sync.h"
+#include "txn/recent_writes.h"
 #include "txn/records.h"
 #include "txn/snapshot.h"
 
 namespace baton::txn {
 
+class Validator;
+
+// A transaction's request to commit.
+struct Commit {
+  TxnId id;
+  Lsn notified_from{};
+  std::string_view written_keys;  // As WriteSet packs them.
+  Validator* reads = nullptr;     // Of a serializable writer.
+};
+
 class CommitOrder {
  public:
   // `before_abort` runs before each abort record is appended, and may throw instead. If that is for
   // damage, the record is appended all the same, as unmarked.
-  CommitOrder(log::Log& log, const Snapshot& start, std::function<void(TxnId)> before_abort);
+  CommitOrder(log::Log& log, const Snapshot& start, std::size_t page_memory_bytes,
+              std::function<void(TxnId)> before_abort);
 
   // Replaces `copy` with a private copy of the published snapshot, unless it is that already.
   void refresh(std::shared_ptr<const Snapshot>& copy);
@@ -74,15 +86,24 @@ class CommitOrder {
   // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
   // once all that has been appended is saved, though `id` may have no record yet.
   void secure(TxnId id);
-  Lsn append_commit(TxnId id, Lsn notified_from = {});
-  // As Log::append_within().
-  Lsn append_schema_change(TxnId id, Lsn notified_from, Lsn latest);
+  // For a transaction that has written nothing.
+  Lsn append_commit(TxnId id) { return append_commit(Commit{id}); }
+  // Throws 40001, having appended nothing, if its reads are not the newest.
+  Lsn append_commit(const Commit& commit);
+  // The same, and otherwise as Log::append_within().
+  Lsn append_schema_change(const Commit& commit, Lsn latest);
   Lsn append_abort(TxnId id);
   void append_stranding(TxnId id);
   void append_floor(const FloorRecord& record);
 
   // The snapshot at the log's appended end, and single facts about it.
   void copy_appended(Snapshot& copy);
+  // As copy_appended(), and starts the watch there. Returns false, having done neither, if the
+  // schema is no longer at that version.
+  bool watch_from_end(RecentWrites::Watch& watch, Snapshot& copy,
+                      std::optional<Lsn> schema_version = std::nullopt);
+  // Starts the watch at an earlier position, from which commits may have been forgotten.
+  void watch_from(RecentWrites::Watch& watch, Lsn position);
   Lsn last_ending() const { return last_ending_; }
   Lsn newest_schema_version() const { return newest_schema_version_; }
   TxnId logged_floor() const { return logged_floor_; }
@@ -108,8 +129,9 @@ class CommitOrder {
   Lsn skip_ids(TxnId last, Loss after_loss);
   void skip_unsaved_ids(std::uint64_t epochs);
   Lsn append_ending(log::RecordType type, Ending ending);
-  Lsn append_locked(log::RecordType type, Ending ending, Lsn latest = Lsn{UINT64_MAX})
-      REQUIRES_LOCK(mutex_);
+  Lsn append_if_valid(const Commit& commit, bool changed_schema, Lsn latest);
+  Lsn append_locked(log::RecordType type, Ending ending, Lsn latest = Lsn{UINT64_MAX},
+                    std::string_view written_keys = {}) REQUIRES_LOCK(mutex_);
 
   log::Log& log_;
   const std::function<void(TxnId)> before_abort_;
@@ -131,6 +153,7 @@ class CommitOrder {
   Snapshot appended_ GUARDED_BY_LOCK(mutex_);
   std::deque<Ending> unpublished_ GUARDED_BY_LOCK(mutex_);
   Snapshot saved_ GUARDED_BY_LOCK(mutex_);
+  RecentWrites recent_writes_ GUARDED_BY_LOCK(mutex_);
 
   alignas(kCacheLineBytes) std::atomic<Lsn> published_through_{};
   std::atomic<Lsn> published_position_;

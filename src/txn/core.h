@@ -22,6 +22,9 @@ namespace baton::txn {
 
 class Orphans;
 
+// Whether it is a table's or an index's, and shared between sessions.
+inline bool holds_rows(TreeId tree) { return raw(tree) > tree::kFixedTrees && !is_private(tree); }
+
 // The parts of a Store that its transactions, replay and cleanup share.
 struct Core {
   Core(StoreOptions store_options, pages::Storage& storage, const ReplayState& start)
@@ -30,7 +33,8 @@ struct Core {
         forest{storage.pool(),
                log,
                {storage.pool(), start.versions_begin, start.versions_end, start.deletions}},
-        order(log, start.snapshot, [this](TxnId id) { mark_as_aborted(*this, id); }),
+        order(log, start.snapshot, options.storage.memory_bytes,
+              [this](TxnId id) { mark_as_aborted(*this, id); }),
         pins(order, start.floor),
         slots(*this, start.slots),
         kept(*this, start.kept) {}

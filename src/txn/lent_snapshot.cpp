@@ -8,7 +8,8 @@ namespace baton::txn {
 
 std::optional<std::string> lend_snapshot(const Transaction& transaction, const View& view) {
   Store& store = transaction.store();
-  if (transaction.id() != TxnId{} || view.position() > store.published()) {
+  if (transaction.id() != TxnId{} || transaction.validates_reads() ||
+      view.position() > store.published()) {
     return std::nullopt;
   }
   return make_token(store.core().forest, view.snapshot());

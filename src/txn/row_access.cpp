@@ -122,7 +122,8 @@ std::optional<Outcome> RowAccess::find_loss(LockMode mode, Basis basis, std::str
     return std::nullopt;
   }
   const bool may_have_left = entry_->stamp().has(Stamp::kReborn) || entry_->stamp().deleted();
-  if (basis == Basis::kView ? !is_repeatable() && !may_have_left : mode != LockMode::kKeyShare) {
+  const bool fails_early = is_repeatable() && !transaction_.validates_reads();
+  if (basis == Basis::kView ? !fails_early && !may_have_left : mode != LockMode::kKeyShare) {
     return std::nullopt;
   }
   const Stamp committed = newest_committed(newest, true);
@@ -237,7 +238,14 @@ void RowAccess::refuse_if_repeatable(std::string_view what) const {
   }
 }
 
+// A serializable writer first waits for its turn, since it can then recheck the row or try again.
+bool RowAccess::may_use_newer_version() {
+  return is_repeatable() && transaction_.validates_reads() &&
+         (!is_acquired_ || transaction_.takes_newer_version(row_));
+}
+
 Outcome RowAccess::judge(LockMode mode, Basis basis, std::string& newest) {
+  is_acquired_ = true;
   if (entry_->exists()) {
     const Stamp stamp = entry_->stamp();
     const bool own = view_.is_own(stamp);
@@ -328,7 +336,7 @@ Outcome RowAccess::follow_newer_versions(Stamp stamp, LockMode mode, Basis basis
   const bool same_row = stamp.has(Stamp::kOnSavedRow) && !stamp.has(Stamp::kReborn);
   view_.dependencies_->add(same_row ? Reveals::kContents : Reveals::kExistence,
                            core_.order.last_ending());
-  if (fate.deleted() || mode != LockMode::kKeyShare) {
+  if (fate.deleted() || (mode != LockMode::kKeyShare && !may_use_newer_version())) {
     refuse_if_repeatable(fate.deleted() && !fate.has(Stamp::kMoved) ? "delete" : "update");
   }
   if (!fate.deleted()) {

@@ -76,6 +76,8 @@ class RowAccess {
   tree::Stamp find_fate(const tree::Stamp& last, std::string& value) const;
   Outcome follow_newer_versions(tree::Stamp stamp, LockMode mode, Basis basis, std::string& newest);
   bool is_repeatable() const { return view_.transaction_pin_ != nullptr; }
+  // Whether a live version that the view does not see is no reason for 40001, or not yet.
+  bool may_use_newer_version();
   void refuse_if_repeatable(std::string_view what) const;
 
   tree::Stamp begin_write(std::uint8_t flags);
@@ -91,6 +93,7 @@ class RowAccess {
   std::optional<tree::Stamp> move_;
   // The catalog is undone by its writer alone, which has second copies of those versions.
   bool undoes_ahead_ = raw(row_.tree) > tree::kFixedTrees;
+  bool is_acquired_ = false;
   bool had_turn_ = false;
   bool is_absent_from_view_ = false;
   std::optional<tree::LatchedEntry> entry_;

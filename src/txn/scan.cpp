@@ -21,6 +21,7 @@ constexpr std::size_t kLeavesPerJump = 32;
 constexpr std::size_t kLeavesInGap = 16;
 // The walks of so many leaves share their round trips to page servers.
 constexpr std::size_t kLeavesWalkedTogether = 16;
+constexpr std::size_t kFewEntries = 128;
 
 using tree::Stamp;
 using tree::Target;
@@ -44,6 +45,9 @@ Scan::Scan(const TreeView& tree, const KeyRange& range, Direction direction)
 void Scan::restart(const KeyRange& range) {
   if (private_scan_) [[unlikely]] {
     return private_scan_->restart(tree_, range);
+  }
+  if (tree_.records_reads()) [[unlikely]] {
+    record_ = ScanRecord(tree_, range, direction_);
   }
   lower_ = range.lower;
   upper_ = range.upper;
@@ -74,6 +78,11 @@ std::span<const Entry> Scan::next(std::size_t limit) {
   if (private_scan_) [[unlikely]] {
     return private_scan_->next(tree_, direction_, limit, entries_);
   }
+  // Columns come a leaf at a time, and all of that would count as read.
+  const absl::Cleanup accepts_columns = [this, columns = columns_] { columns_ = columns; };
+  if (record_ && limit <= kFewEntries) [[unlikely]] {
+    columns_ = nullptr;
+  }
   while (entries_.empty() && limit > 0) {
     walks_.clear();
     old_values_.reset();
@@ -100,7 +109,21 @@ std::span<const Entry> Scan::next(std::size_t limit) {
     }
   }
   tally_.entries += entries_.size() + (columns_ != nullptr ? columns_->size() : 0);
+  if (record_ && limit > 0) [[unlikely]] {
+    record_progress();
+  }
   return entries_;
+}
+
+void Scan::record_progress() {
+  const bool has_columns = columns_ != nullptr && columns_->size() != 0;
+  if (!entries_.empty()) {
+    record_->pass_through(entries_.back().key);
+  } else if (has_columns ? more_leaves_ : paused_at().has_value()) {
+    record_->pass_below(lower_);
+  } else {
+    record_->pass_the_rest();
+  }
 }
 
 tree::Need Scan::need() const {

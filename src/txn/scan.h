@@ -12,6 +12,7 @@
 #include "tree/leaf_stream.h"
 #include "tree/version_loans.h"
 #include "txn/private_scan.h"
+#include "txn/scan_record.h"
 #include "txn/types.h"
 #include "txn/view.h"
 
@@ -91,6 +92,7 @@ class Scan {
   void note_if_dead();
   void pass_empty_leaf();
   void end_at_last_key();
+  void record_progress();
 
   TreeView tree_;
   Direction direction_;
@@ -118,6 +120,7 @@ class Scan {
   int slots_left_ = 0;
 
   std::optional<PrivateScan> private_scan_;  // Then nothing above but the direction is used.
+  std::optional<ScanRecord> record_;
   std::vector<Entry> entries_;
   std::vector<Walk> walks_;
   std::unique_ptr<tree::VersionLoans> version_loans_;

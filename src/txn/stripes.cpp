@@ -4,6 +4,7 @@
 
 #include "log/file_format.h"
 #include "txn/core.h"
+#include "txn/key_span.h"
 #include "txn/scan.h"
 #include "txn/seen_stored_tree.h"
 
@@ -51,6 +52,14 @@ std::optional<SteadyStripe> Stripes::find(const Stripe& stripe) const {
 }
 
 std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
+  std::optional<SteadyStripe> steady = find_for_view(stripe);
+  if (steady && tree_.records_reads()) [[unlikely]] {
+    tree_.record(KeySpan::of_range(tree_.id(), steady->range()));
+  }
+  return steady;
+}
+
+std::optional<SteadyStripe> Stripes::find_for_view(const Stripe& stripe) const {
   if (auto steady = find(stripe); steady || !view_.is_lasting_snapshot()) {
     return steady;
   }

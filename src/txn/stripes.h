@@ -61,6 +61,7 @@ class Stripes {
 
   // None if the tree has only one leaf, or is not the store's.
   std::optional<Stripe> at(std::string_view key) const;
+  // If it gives one, all of the stripe counts as read, even if its bounds then rule it out.
   std::optional<SteadyStripe> if_steady(const Stripe& stripe) const;
   // For a scan that has read exactly its keys since pause_at(), which came after at().
   void note_read(const Stripe& stripe, const Scan& scan) const;
@@ -71,6 +72,7 @@ class Stripes {
 
  private:
   std::optional<SteadyStripe> find(const Stripe& stripe) const;
+  std::optional<SteadyStripe> find_for_view(const Stripe& stripe) const;
   void note(const Stripe& stripe, std::size_t entries) const;
 
   const View& view_;

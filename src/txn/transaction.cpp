@@ -14,6 +14,7 @@
 #include "txn/private_trees.h"
 #include "txn/row_access.h"
 #include "txn/token.h"
+#include "txn/validator.h"
 #include "txn/write_room.h"
 
 namespace baton::txn {
@@ -47,6 +48,7 @@ Transaction::Transaction(Store& store, std::string owner)
     : store_(store),
       core_(store.core()),
       advisory_(core_.locks, core_.lock_budget, self_.locker),
+      written_(core_.lock_budget),
       changes_(core_.log) {
   self_.owner = std::move(owner);
   core_.participants.add(self_);
@@ -67,6 +69,7 @@ bool Transaction::holds_locks() const {
 void Transaction::begin(Isolation isolation) {
   CHECK(id() == TxnId{}, "a transaction begins inside another");
   set_isolation(isolation);
+  validate_reads(false);
 }
 
 void Transaction::set_isolation(Isolation isolation) {
@@ -121,6 +124,11 @@ View Transaction::begin_statement(Intent intent) {
     }
   }
   View view = make_view();
+  if (!snapshot_pin_ && validator_ != nullptr) [[unlikely]] {
+    while (!move_snapshot()) {
+      validator_->require_current();
+    }
+  }
   if (!snapshot_pin_) {
     await_saved(Reveals::kContents);  // A session never goes back from what it has seen.
   }
@@ -131,12 +139,30 @@ View Transaction::begin_statement(Intent intent) {
   if (!snapshot_pin_) {
     snapshot_pin_.emplace(pin_published());
   }
+  return at_own_snapshot(std::move(view));
+}
+
+View Transaction::at_own_snapshot(View view) const {
   snapshot_pin_->check();
   view.transaction_pin_ = &*snapshot_pin_;
+  if (validator_ != nullptr) [[unlikely]] {
+    view.appended_ = appended_snapshot_;
+    view.validator_ = validator_;
+    view.snapshot_use_ = snapshot_use_;
+  }
   return view;
 }
 
-View Transaction::newest_view() { return at_appended_end(make_view()); }
+View Transaction::committed_view() { return at_own_snapshot({core_, self_.id, dependencies_, 0}); }
+
+View Transaction::newest_view() {
+  View view = make_view();
+  if (validator_ != nullptr) [[unlikely]] {
+    validator_->start();
+    view.validator_ = validator_;
+  }
+  return at_appended_end(std::move(view));
+}
 
 View Transaction::copy_view(const View& view) {
   View copy(core_, self_.id, dependencies_, view.statement_);
@@ -149,6 +175,8 @@ View Transaction::copy_view(const View& view) {
   copy.last_statement_ = view.last_statement_;
   copy.transaction_pin_ = view.transaction_pin_;
   copy.appended_ = view.appended_;
+  copy.validator_ = view.validator_;
+  copy.snapshot_use_ = view.snapshot_use_;
   copy.private_trees_ = view.private_trees_;
   copy.private_state_ = view.private_state_;
   return copy;
@@ -192,6 +220,7 @@ std::string Transaction::export_snapshot(const View& view) {
   view.pin().check();
   CHECK(pin, "the floor passed a pin that is not revoked");
   exported_pins_.push_back(std::move(*pin));
+  is_snapshot_fixed_ = true;
   depend_on(view.position());
   return make_token(core_.forest, view.snapshot());
 }
@@ -216,7 +245,10 @@ void Transaction::import_snapshot(std::string_view token) {
     throw expired_snapshot();
   }
   snapshot_pin_.emplace(std::move(*pin));
-  has_snapshot_ = true;
+  has_snapshot_ = is_snapshot_fixed_ = true;
+  if (validator_ != nullptr) {
+    validator_->start_at(*snapshot);
+  }
 }
 
 void Transaction::require_primary() const {
@@ -260,6 +292,7 @@ TxnId Transaction::show_id() {
 const Snapshot& Transaction::show_snapshot(const View& view) {
   core_.order.await_calendar();
   depend_on(view.position());
+  is_snapshot_fixed_ = is_snapshot_fixed_ || view.transaction_pin_ != nullptr;
   return view.snapshot();
 }
 
@@ -468,7 +501,11 @@ void Transaction::rollback_to(const Savepoint& savepoint) {
   if (private_) {
     private_->rollback_to(savepoint.private_state);
   }
-  if (!failed_undo_ && undo_.mark() != savepoint.last_versions) {
+  if (validator_ != nullptr && !savepoint.is_for_retry) [[unlikely]] {
+    validator_->note_locks_lost(written_);
+  }
+  const bool has_changes = undo_.mark() != savepoint.last_versions;
+  if (!failed_undo_ && has_changes) {
     set_undone_from(std::uint64_t{savepoint.statements} + 1);
   }
   if (!undo_after(savepoint.last_versions, Undo::kPart)) {
@@ -476,8 +513,12 @@ void Transaction::rollback_to(const Savepoint& savepoint) {
   }
   changes_.cut_to(savepoint.change_bytes);
   set_undone_from(Participant::kNothingUndone);
-  runtime::WakeBatch wakes;
-  release_locks_after(savepoint, wakes);
+  // A retry keeps its turn at the row that it waited for. But if it lets go of rows that it had
+  // changed before that one, it would take them in another order than its rivals do.
+  if (!savepoint.is_for_retry || has_changes) {
+    runtime::WakeBatch wakes;
+    release_locks_after(savepoint, wakes);
+  }
 }
 
 // Locks pass on here, when the last record has been appended and long before it is saved.
@@ -492,7 +533,11 @@ void Transaction::finish() {
 
   self_.id = TxnId{};
   self_.first_version_page = Participant::kNoVersions;
-  has_snapshot_ = reads_appended_ = changed_schema_ = id_is_shown_ = false;
+  has_snapshot_ = reads_appended_ = changed_schema_ = id_is_shown_ = is_snapshot_fixed_ = false;
+  if (validator_ != nullptr) [[unlikely]] {
+    end_validation();
+  }
+  written_.clear();
   statements_ = 0;
   snapshot_pin_.reset();
   exported_pins_.clear();
@@ -537,7 +582,16 @@ Lsn Transaction::commit_logged() {
     rollback();
     throw SqlError(cause).with_hint("The transaction has been rolled back.");
   }
+  const auto rolling_back_on_error = [this](const auto& work) {
+    try {
+      return work();
+    } catch (const SqlError&) {
+      rollback();
+      throw;
+    }
+  };
   if (id() == TxnId{}) {
+    rolling_back_on_error([this] { require_current_reads(); });
     finish();
     await_saved(Reveals::kContents);
     return {};
@@ -545,17 +599,11 @@ Lsn Transaction::commit_logged() {
   if (changes_.is_used()) {
     changes_.log_rest(id(), core_.logged_shapes);
   }
-  Lsn position{};
-  if (changed_schema_) {
-    try {
-      position = commit_schema_change(core_, id(), notified_from_);
-    } catch (const SqlError&) {
-      rollback();
-      throw;
-    }
-  } else {
-    position = core_.order.append_commit(id(), notified_from_);
-  }
+  const Commit commit{id(), notified_from_, written_.pack(), validator_};
+  const Lsn position = rolling_back_on_error([&] {
+    return changed_schema_ ? commit_schema_change(core_, commit)
+                           : core_.order.append_commit(commit);
+  });
   depend_on(position);  // Before any lock passes on.
   finish();
   schedule_point("commit.appended");

@@ -23,11 +23,13 @@
 #include "txn/types.h"
 #include "txn/undo.h"
 #include "txn/view.h"
+#include "txn/write_set.h"
 
 namespace baton::txn {
 
 class Store;
 class PrivateSpace;
+class Validator;
 
 enum class TreeKind : bool { kLogged, kPrivate };
 
@@ -40,6 +42,8 @@ struct Savepoint {
   std::size_t advisory_locks = 0;
   PrivateStatePtr private_state;
   std::uint32_t statements = 0;
+  // The client learns nothing of what is undone, since its statement will run again.
+  bool is_for_retry = false;
 };
 
 class Transaction {
@@ -91,6 +95,56 @@ class Transaction {
   enum class Intent : bool { kRead, kWrite };
   View begin_statement(Intent intent);
 
+  // ---- Serializable writers (README.md) ----
+
+  // Makes this REPEATABLE READ transaction one, on a primary, or with false an ordinary one again.
+  // Once there is a snapshot or a change, the first throws 25001 and the second does nothing.
+  void validate_reads(bool validates);
+  bool validates_reads() const { return validator_ != nullptr; }
+  // `check` is called before such a commit if the catalog has changed since it began. It throws
+  // 40001 if that matters, and otherwise returns the schema version that it has compared.
+  void set_schema_check(std::function<Lsn()> check) { check_schema_ = std::move(check); }
+  // Call before begin_statement(). A writer that read old rows could not commit, so this moves its
+  // snapshot to the appended end, if no view is open. Throws as require_current_reads().
+  void catch_up(Intent intent) {
+    if (validator_ != nullptr) [[unlikely]] {
+      catch_up_with_commits(intent);
+    }
+  }
+  // Throws 40001 if its commit is sure to, for a row that it has read.
+  void require_current_reads() const;
+  // Whether it has used a newer row than its snapshot has. Then what it has read may be of no one
+  // state, unless require_current_reads() passes.
+  bool is_ahead_of_snapshot() const;
+  // Call as each statement of the client's begins. A retry forgets only what is read afterwards.
+  void keep_reads();
+  // Whether nothing but open views keeps its snapshot where it is.
+  bool has_movable_snapshot() const;
+  // Whether a later snapshot would help the statement that has failed.
+  bool could_retry_statement() const;
+  // Call once that has been undone, and its views destroyed. Returns false if the snapshot cannot
+  // be moved after all.
+  bool move_for_retry();
+
+  // While it lives, a change or lock of that row may give kChanged in place of 40001. The caller
+  // has read the row by its key, and would then evaluate the statement anew on the newer version.
+  class [[nodiscard]] Recheck {
+   public:
+    Recheck(Transaction& transaction, TreeId tree, std::string_view key)
+        : transaction_(transaction), row_{tree, key} {
+      transaction.rechecked_row_ = &row_;
+    }
+    Recheck(const Recheck&) = delete;
+    Recheck& operator=(const Recheck&) = delete;
+    ~Recheck() { transaction_.rechecked_row_ = nullptr; }
+
+   private:
+    Transaction& transaction_;
+    const LockName row_;
+  };
+
+  // ---- Views ----
+
   // Sees every commit that has been appended and all of this transaction's changes so far, at
   // either isolation level. For constraint checks, DDL and writers' shapes.
   View newest_view();
@@ -102,6 +156,8 @@ class Transaction {
   bool is_doomed() const { return failed_undo_ != nullptr; }
   void require_not_doomed() const;  // Throws what stopped that rollback.
   View newest_committed_view();
+  // Sees its snapshot, which it must have, without its own changes.
+  View committed_view();
 
   // Call before bytes leave for the client. Waits until the commits that they depend on are saved.
   void await_saved(Reveals reveals);
@@ -220,7 +276,23 @@ class Transaction {
 
   View make_view();
   View at_appended_end(View view);
+  View at_own_snapshot(View view) const;
+  const Snapshot& own_snapshot() const {
+    return appended_snapshot_ ? *appended_snapshot_ : snapshot_pin_->snapshot();
+  }
   Pin pin_published();
+  bool must_validate() const;
+  bool may_move_snapshot() const {
+    return has_movable_snapshot() && snapshot_use_.use_count() == 1;
+  }
+  bool move_snapshot();
+  void catch_up_with_commits(Intent intent);
+  // For a row that it has locked, whose newest version its snapshot does not see.
+  bool takes_newer_version(const LockName& row);
+  void end_validation();
+  void note_written(const KeySpan& span);
+  bool note_insert(const TreeView& tree, std::string_view key, bool is_done);
+  Outcome note_change(const TreeView& tree, std::string_view key, Basis basis, Outcome outcome);
   void require_primary() const;
   TxnId writer_id();
   bool has_written() const { return self_.first_version_page != Participant::kNoVersions; }
@@ -261,6 +333,13 @@ class Transaction {
   std::uint32_t statements_ = 0;
   std::optional<Pin> snapshot_pin_;  // Under REPEATABLE READ.
   std::vector<Pin> exported_pins_;
+  Validator* validator_ = nullptr;  // Only a serializable writer has one, and uses the next five.
+  std::optional<Snapshot> appended_snapshot_;  // Its snapshot, if that is later than its pin's.
+  std::shared_ptr<const void> snapshot_use_;   // Each view of that has a copy.
+  bool is_snapshot_fixed_ = false;             // A client knows which it is.
+  const LockName* rechecked_row_ = nullptr;
+  std::function<Lsn()> check_schema_;
+  std::unique_ptr<Validator> spare_validator_;
   std::vector<Grant> row_locks_;
   std::vector<BulkLocks::Set*> bulk_locks_;
   std::uint64_t next_bulk_lock_ = 0;  // Numbers them. It only rises.
@@ -268,6 +347,7 @@ class Transaction {
   std::vector<OwnChanges> own_changes_;  // Oldest first. Some may be of earlier transactions.
 
   tree::WriteContext writes_;
+  WriteSet written_;
   UndoList undo_;
   std::unique_ptr<SqlError> failed_undo_;  // Then the transaction can only be rolled back.
   ChangeBuffer changes_;

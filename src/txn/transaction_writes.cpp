@@ -11,6 +11,7 @@
 #include "txn/seen_stored_tree.h"
 #include "txn/transaction.h"
 #include "txn/tree_build.h"
+#include "txn/validator.h"
 #include "txn/write_room.h"
 
 namespace baton::txn {
@@ -36,41 +37,88 @@ auto with_row(Transaction& transaction, const TreeView& tree, std::string_view k
 
 }  // namespace
 
+void Transaction::note_written(const KeySpan& span) {
+  if (holds_rows(span.tree)) {
+    written_.add(span);
+  }
+}
+
+// An insert that fails has read the key, and a serializable writer must find it in its snapshot.
+bool Transaction::note_insert(const TreeView& tree, std::string_view key, bool is_done) {
+  if (is_done) {
+    note_written(KeySpan::of_key(tree.id(), key));
+  } else if (std::string unused; validator_ != nullptr && holds_rows(tree.id()) &&
+                                 !tree.read(key, unused) && !tree.has_written(key) &&
+                                 tree.view().transaction_pin_ != nullptr) {
+    depend_on(core_.order.last_ending());
+    throw concurrent_change("update");
+  }
+  return is_done;
+}
+
+Outcome Transaction::note_change(const TreeView& tree, std::string_view key, Basis basis,
+                                 Outcome outcome) {
+  if (outcome == Outcome::kDone) {
+    note_written(KeySpan::of_key(tree.id(), key));
+    if (validator_ != nullptr && basis == Basis::kView && tree.view().transaction_pin_ != nullptr)
+        [[unlikely]] {
+      validator_->note_changed(tree.id(), key);
+    }
+  }
+  return outcome;
+}
+
 bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
                          std::string_view value) {
-  return with_row<RowUse::kChange>(*this, view.of(tree), key,
-                                   [&](auto&& row) { return row.insert(value); });
+  return note_insert(view.of(tree), key,
+                     with_row<RowUse::kChange>(*this, view.of(tree), key,
+                                               [&](auto&& row) { return row.insert(value); }));
 }
 
 std::optional<bool> Transaction::try_insert(const View& view, TreeId tree, const Entry& entry,
                                             std::string& unfinished) {
-  return with_row<RowUse::kChange>(*this, view.of(tree), entry.key, [&](auto&& row) {
-    return row.try_insert(entry.value, unfinished);
-  });
+  const std::optional<bool> is_done = with_row<RowUse::kChange>(
+      *this, view.of(tree), entry.key,
+      [&](auto&& row) { return row.try_insert(entry.value, unfinished); });
+  return is_done ? std::optional(note_insert(view.of(tree), entry.key, *is_done)) : std::nullopt;
 }
 
 bool Transaction::insert_unused(const View& view, TreeId tree, const Entry& entry) {
-  return with_row<RowUse::kChange>(*this, view.of(tree), entry.key,
-                                   [&](auto&& row) { return row.insert_unused(entry.value); });
+  return note_insert(view.of(tree), entry.key,
+                     with_row<RowUse::kChange>(*this, view.of(tree), entry.key, [&](auto&& row) {
+                       return row.insert_unused(entry.value);
+                     }));
 }
 
 std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
-  return with_row<RowUse::kChange>(*this, view.of(tree), rising.front().key,
-                                   [&](auto&& row) { return row.insert_run(rising); });
+  constexpr std::size_t kMostSingleKeys = 32;
+  const std::size_t count = with_row<RowUse::kChange>(
+      *this, view.of(tree), rising.front().key, [&](auto&& row) { return row.insert_run(rising); });
+  if (count > kMostSingleKeys) {
+    note_written({tree, rising.front().key, rising[count - 1].key, KeySpan::End::kIncluded});
+    return count;
+  }
+  for (const Entry& entry : rising.first(std::max<std::size_t>(count, 1))) {
+    note_insert(view.of(tree), entry.key, count != 0);
+  }
+  return count;
 }
 
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
                             std::string_view value, Basis basis, std::string& newest,
                             LockMode mode) {
-  return with_row<RowUse::kChange>(*this, view.of(tree), key, [&](auto&& row) {
-    return row.update(value, mode, basis, newest);
-  });
+  return note_change(view.of(tree), key, basis,
+                     with_row<RowUse::kChange>(*this, view.of(tree), key, [&](auto&& row) {
+                       return row.update(value, mode, basis, newest);
+                     }));
 }
 
 Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,
                            std::string& newest, std::optional<std::string_view> moved_to) {
-  return with_row<RowUse::kChange>(*this, view.of(tree), key,
-                                   [&](auto&& row) { return row.erase(moved_to, basis, newest); });
+  return note_change(view.of(tree), key, basis,
+                     with_row<RowUse::kChange>(*this, view.of(tree), key, [&](auto&& row) {
+                       return row.erase(moved_to, basis, newest);
+                     }));
 }
 
 Outcome Transaction::lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
@@ -201,6 +249,7 @@ void Transaction::drop_tree(TreeId tree) {
   require_primary();
   const std::uint64_t bytes = tree::estimate_pages(core_.forest, tree) * pages::kPageBytes;
   insert(newest_view(), kGraveyardTree, next_grave_key(), grave_value(tree, bytes));
+  note_written(KeySpan::of_range(tree, {}));
 }
 
 void Transaction::log_message(std::string_view message) {

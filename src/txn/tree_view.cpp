@@ -2,6 +2,7 @@
 
 #include "txn/seen_private_tree.h"
 #include "txn/seen_stored_tree.h"
+#include "txn/validator.h"
 
 namespace baton::txn {
 namespace {
@@ -16,12 +17,28 @@ auto ask(const TreeView& tree, Call call) {
 
 }  // namespace
 
+bool TreeView::records_reads() const {
+  return view_->validator_ != nullptr && use_ != ReadUse::kEstimate &&
+         use_ != ReadUse::kOfReadRow && holds_rows(id_);
+}
+
+// A view that is not the transaction's snapshot is the newest, which is only for checks.
+void TreeView::record(const KeySpan& span) const {
+  view_->validator_->note(span, view_->transaction_pin_ != nullptr ? use_ : ReadUse::kUnderLock);
+}
+
 bool TreeView::read(std::string_view key, std::string& value) const {
+  if (records_reads()) [[unlikely]] {
+    record(KeySpan::of_key(id_, key));
+  }
   return ask(*this, [&](const auto& tree) { return tree.read(key, value); });
 }
 
 void TreeView::read_many(std::span<const std::string_view> keys, Arena& arena,
                          std::span<std::optional<std::string_view>> values) const {
+  if (records_reads()) [[unlikely]] {
+    std::ranges::for_each(keys, [&](std::string_view key) { record(KeySpan::of_key(id_, key)); });
+  }
   ask(*this, [&](const auto& tree) { tree.read_many(keys, arena, values); });
 }
 

@@ -1,9 +1,12 @@
 // One tree as one view sees it: the handle through which every read of entries passes, Scan's and
 // Stripes' included. It hides whether the tree is the store's or a session's own.
 //
-// It is two words, and made by View::of(). The view must outlive it and stay where it is. Any call
-// may wait for a disk or a peer, holds no latch when it returns, and throws 40001 if the view's pin
-// has been revoked.
+// Invariant: whatever a serializable writer learns of other transactions' entries, their absence
+// included, is given to record() first.
+//
+// It is three words, and made by View::of(). The view must outlive it and stay where it is. Any
+// call may wait for a disk or a peer, holds no latch when it returns, and throws 40001 if the
+// view's pin has been revoked.
 #pragma once
 
 #include <optional>
@@ -18,11 +21,14 @@
 namespace baton::txn {
 
 class View;
+struct KeySpan;
 
 class TreeView {
  public:
   TreeId id() const { return id_; }
   const View& view() const { return *view_; }
+  // The same tree, for reads of which less depends than a result.
+  TreeView for_use(ReadUse use) const { return {*view_, id_, use}; }
 
   // Returns whether the view sees an entry with the key, and then sets `value`.
   bool read(std::string_view key, std::string& value) const;
@@ -50,10 +56,19 @@ class TreeView {
 
  private:
   friend class View;
-  TreeView(const View& view, TreeId id) : view_(&view), id_(id) {}
+  friend class Scan;
+  friend class ScanRecord;
+  friend class Stripes;
+  TreeView(const View& view, TreeId id, ReadUse use = ReadUse::kResult)
+      : view_(&view), id_(id), use_(use) {}
+
+  bool records_reads() const;
+  // Only if records_reads().
+  void record(const KeySpan& span) const;
 
   const View* view_;
   TreeId id_;
+  ReadUse use_;
 };
 
 }  // namespace baton::txn

@@ -42,6 +42,14 @@ enum class Direction : bool { kForward, kBackward };
 
 enum class Isolation : bool { kReadCommitted, kRepeatableRead };
 
+// What rests on a read, which decides how a serializable writer validates it (validator.h).
+enum class ReadUse : std::uint8_t {
+  kResult,
+  kUnderLock,  // The reader holds or takes a lock that keeps its conclusion true, or fails.
+  kEstimate,   // Nothing that a client may rely on.
+  kOfReadRow,  // It belongs to a row that has been read, and changes only with that.
+};
+
 enum class LockMode {
   // PostgreSQL's row lock modes, weakest first, with its conflicts.
   kKeyShare,
@@ -78,7 +86,7 @@ enum class Basis : bool {
 
 // The outcome of locking or changing an entry. Under REPEATABLE READ, a newer version than the
 // view's throws 40001 instead of kChanged, kMoved or kGone. But kKeyShare gets kChanged, and the
-// caller decides whether the change matters.
+// caller decides whether the change matters. So may a Transaction::Recheck.
 enum class Outcome {
   kDone,
   kChanged,       // Locked but not written. `newest` has its value: re-check, then use kNewest.

@@ -27,6 +27,7 @@ namespace baton::txn {
 
 struct Core;
 class PrivateTrees;
+class Validator;
 struct PrivateState;
 using PrivateStatePtr = std::shared_ptr<const PrivateState>;
 
@@ -94,6 +95,8 @@ class [[nodiscard]] View {
   std::optional<Pin> own_pin_;
   const Pin* transaction_pin_ = nullptr;
   std::optional<Snapshot> appended_;
+  Validator* validator_ = nullptr;            // Is told of its reads, for a serializable writer.
+  std::shared_ptr<const void> snapshot_use_;  // Keeps that one's snapshot from being moved.
   // The first is the transaction's, which may get them after the view is made.
   const std::unique_ptr<PrivateTrees>* private_trees_ = nullptr;
   PrivateStatePtr private_state_;

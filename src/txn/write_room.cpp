@@ -65,7 +65,7 @@ bool refuses_writes(const Core& core) try {
   return true;
 }
 
-Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
+Lsn commit_schema_change(Core& core, const Commit& commit) {
   log::Log& log = core.log;
   const std::uint64_t segment_bytes = core.options.storage.log_segment_bytes;
   const auto segment_of = [&](Lsn position) { return raw(position) / segment_bytes; };
@@ -79,8 +79,7 @@ Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
         segment == segment_of(log.appended() + margin)) {
       schedule_point("commit.found_room");
       const Lsn latest{(segment + 1) * segment_bytes - margin / 2};
-      if (const Lsn end = core.order.append_schema_change(id, notified_from, latest);
-          end != Lsn{}) {
+      if (const Lsn end = core.order.append_schema_change(commit, latest); end != Lsn{}) {
         return end;
       }
     }

@@ -6,6 +6,7 @@
 
 namespace baton::txn {
 
+struct Commit;
 struct Core;
 
 // Waits, interruptibly, while disks or replicas are behind. Throws SqlError (53100 or 53400) while
@@ -16,7 +17,8 @@ bool refuses_writes(const Core& core);
 
 // Every session waits for a schema change's commit to be saved, so that is appended only where the
 // log has a file already. If the log is slow to get there, other writers are held back until it
-// has. Throws SqlError (53100) if no file can be made. Interruptible.
-Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from);
+// has. Throws SqlError (53100) if no file can be made, and as CommitOrder::append_commit() does.
+// Interruptible.
+Lsn commit_schema_change(Core& core, const Commit& commit);
 
 }  // namespace baton::txn

@@ -28,7 +28,7 @@ BAD_SQL = [
     ("UPDATE t SET amount = amount * 400 * id", "22003"),
     ("DELETE FROM t; SELECT 1 / 0", "22012"),
     ("CREATE TABLE t (id int)", "42P07"),
-    ("BEGIN ISOLATION LEVEL SERIALIZABLE", "0A000"),
+    ("LOAD 'plpgsql'", "0A000"),
     ("SELECT " + "1 + " * 50_000 + "1", "54001"),
 ]
 

@@ -126,7 +126,7 @@ def test_a_move_carries_them_from_wherever_they_are_set(postgres: Session, stand
         set_for_server(postgres, name, value)
     postgres.execute("""CREATE USER ann PASSWORD 'secret'; ALTER ROLE ALL SET search_path = a;
         ALTER ROLE ALL SET lock_timeout = '5s'; ALTER ROLE ann SET app.tenant = 8;
-        ALTER DATABASE postgres SET default_transaction_isolation = 'repeatable read';
+        ALTER ROLE ann SET default_transaction_isolation = 'repeatable read';
         ALTER DATABASE template1 SET bytea_output = escape;
         ALTER ROLE ann IN DATABASE postgres SET app.tenant = 9;
         CREATE USER bob PASSWORD 'secret'""")
@@ -141,7 +141,7 @@ def test_a_move_carries_them_from_wherever_they_are_set(postgres: Session, stand
 
 def test_a_move_stops_at_what_it_cannot_carry(postgres: Session, standalone: Any, baton: Any,
                                               tmp_path: Path) -> None:
-    for name, value in [("default_transaction_isolation", "serializable"), ("app.limit", "3"),
+    for name, value in [("transform_null_equals", "on"), ("app.limit", "3"),
                         ("plpgsql.variable_conflict", "use_column"), ("timezone", "Asia/Tokyo")]:
         set_for_server(postgres, name, value)
     postgres.execute("""ALTER ROLE ALL SET IntervalStyle = iso_8601; CREATE USER reader;
@@ -149,9 +149,9 @@ def test_a_move_stops_at_what_it_cannot_carry(postgres: Session, standalone: Any
         CREATE VIEW v AS SELECT current_setting('app.limit')""")
     dump = ["dump", "-f", tmp_path / "dump", "-d", conninfo(postgres)]
     always = [f"setting {name} of the database" for name in
-              ["IntervalStyle", "default_transaction_isolation", "plpgsql.variable_conflict"]]
+              ["IntervalStyle", "plpgsql.variable_conflict", "transform_null_equals"]]
     refused = baton(*dump)
-    assert listed(refused) == always and "SERIALIZABLE" in refused.stderr
+    assert listed(refused) == always and "transform_null_equals" in refused.stderr
     assert set(listed(baton(*dump, "-n", "public"))) - set(always) == {
         "setting TimeZone of the database", "setting app.limit of the database"}
     assert set(listed(baton(*dump[:-1], conninfo(postgres, "reader")))) - set(always) == {

@@ -28,7 +28,7 @@ inline void use_restore_settings(Connection& connection) {
   use_dump_settings(connection);
   connection.query(
       "SET client_min_messages = warning; SET baton.restoring = on;"
-      "SET check_function_bodies = off");
+      "SET check_function_bodies = off; SET default_transaction_isolation = 'read committed'");
 }
 
 // Until the transaction ends, expressions give what they would in any other session of this role.

@@ -13,12 +13,20 @@
 namespace baton::sql::exec {
 namespace {
 
+// Whether a row's recheck gives all that running the query again would. Under a sort it does not.
+bool is_plain_scan(const plan::Node& input, const plan::Plan& plan) {
+  const auto* scan = input.as<plan::TableScan>();
+  return scan != nullptr && !plan.statement.calls_volatile_routine &&
+         !(scan->filter && bound::usage_of(*scan->filter).is_volatile);
+}
+
 class Lock final : public Operator {
  public:
   Lock(const plan::Lock& step, const plan::Node& node, State& state)
       : Operator(node, state),
         step_(step),
         passed_(positions_of(input().layout(), layout())),
+        takes_newer_rows_(is_plain_scan(node.input(), *state.plan)),
         output_(layout().size()) {
     for (const bound::LockTarget& target : step.targets) {
       locked_.push_back({position_of(input().layout(), target.row)});
@@ -70,6 +78,8 @@ class Lock final : public Operator {
     }
     if (recheck_->passes(arena_)) {
       give(recheck_->batch(), 0);
+    } else if (state_.transaction().validates_reads()) {
+      throw txn::concurrent_change("update");
     }
   }
 
@@ -105,6 +115,10 @@ class Lock final : public Operator {
     }
     const auto [column, mode, policy] = step_.targets[target];
     key = unpack_entry(row).key;
+    std::optional<txn::Transaction::Recheck> recheck;
+    if (state_.transaction().validates_reads() && takes_newer_rows_) [[unlikely]] {
+      recheck.emplace(state_.transaction(), table.tree, unpack_entry(row).key);
+    }
     txn::Outcome outcome = state_.transaction().lock(state_.view(), table.tree, key, mode, policy,
                                                      txn::Basis::kView, newest);
     if (outcome == txn::Outcome::kChanged && mode == txn::LockMode::kKeyShare) {
@@ -133,6 +147,7 @@ class Lock final : public Operator {
 
   const plan::Lock& step_;
   const std::vector<std::size_t> passed_;
+  const bool takes_newer_rows_;  // For a serializable writer.
   std::vector<Locked> locked_;
   std::optional<RowRecheck> recheck_;
   Columns output_;

@@ -60,7 +60,7 @@ class UpdateOrDelete final : public Modify {
     for (std::size_t row = 0; row < batch.rows; ++row) {
       const txn::Entry old = unpack_entry(batch.columns[row_position_][row]);
       turn_to_row(writer_, batch.columns[row_position_][row]);
-      const Outcome outcome = write(old, assignments_, row, txn::Basis::kView);
+      const Outcome outcome = try_as_seen(old, row);
       if (outcome == Outcome::kDone) {
         changed(table_row_, batch, row);
         vouch_for_count(batch, row, old.key);
@@ -85,6 +85,15 @@ class UpdateOrDelete final : public Modify {
   bool release() override {
     bulk_.reset();
     return Modify::release();
+  }
+
+  // A serializable writer may take a newer version too, if the first try has left no trace.
+  Outcome try_as_seen(const txn::Entry& old, std::size_t row) {
+    std::optional<txn::Transaction::Recheck> recheck;
+    if (state_.transaction().validates_reads() && !is_volatile()) [[unlikely]] {
+      recheck.emplace(state_.transaction(), writer_.holder().tree, old.key);
+    }
+    return write(old, assignments_, row, txn::Basis::kView);
   }
 
   Outcome write(const txn::Entry& old, Assignments& assignments, std::size_t row,
@@ -118,6 +127,9 @@ class UpdateOrDelete final : public Modify {
     recheck.load(batch, row);
     recheck.replace(0, writer_.holder(), entry, state_.transaction(), arena_);
     if (!recheck.passes(arena_)) {
+      if (state_.transaction().validates_reads()) {
+        throw txn::concurrent_change("update");  // It might have joined other rows.
+      }
       return;
     }
     second_->assignments.evaluate(recheck.batch(), arena_);
@@ -147,16 +159,18 @@ class UpdateOrDelete final : public Modify {
     }
   }
 
-  bool can_be_repeated() {
-    if (!can_be_repeated_) {
-      const auto is_volatile = [](const bound::Assignment& assignment) {
-        return bound::usage_of(*assignment.value).is_volatile;
-      };
-      can_be_repeated_ = table_.triggers.empty() && !state_.plan->writes.runs_user_code() &&
-                         !bound::usage_of(*step_.change->input).is_volatile &&
-                         std::ranges::none_of(step_.change->assignments, is_volatile);
+  bool is_volatile() {
+    if (!is_volatile_) {
+      is_volatile_ = bound::usage_of(*step_.change->input).is_volatile ||
+                     std::ranges::any_of(step_.change->assignments, [](const auto& assignment) {
+                       return bound::usage_of(*assignment.value).is_volatile;
+                     });
     }
-    return *can_be_repeated_;
+    return *is_volatile_;
+  }
+
+  bool can_be_repeated() {
+    return table_.triggers.empty() && !state_.plan->writes.runs_user_code() && !is_volatile();
   }
 
   bool is_same_when_saved(const Batch& batch, std::size_t row, std::string_view key) try {
@@ -201,7 +215,7 @@ class UpdateOrDelete final : public Modify {
   std::size_t rows_seen_ = 0;
   std::unique_ptr<BulkErase> bulk_;
   std::optional<SecondTry> second_;
-  std::optional<bool> can_be_repeated_;
+  std::optional<bool> is_volatile_;
 };
 
 }  // namespace

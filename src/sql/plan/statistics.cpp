@@ -33,7 +33,8 @@ constexpr int kRestFactor = 50;
 // row after.
 void visit_sample(const catalog::Table& table, double table_rows, const txn::View& view,
                   absl::FunctionRef<bool(std::span<const txn::Entry>)> visit) {
-  txn::Scan scan(view.of(table.tree), {}, txn::Direction::kForward);
+  txn::Scan scan(view.of(table.tree).for_use(txn::ReadUse::kEstimate), {},
+                 txn::Direction::kForward);
   const bool whole = table_rows <= 2 * kSampleRows;
   const double golden_step = (std::sqrt(5.0) - 1) / 2;
   std::vector<double> places;

@@ -304,7 +304,30 @@ bool Environment::takes_data_as_stored() const {
   return settings.current()->find("baton.as_stored") == "on";
 }
 
+const catalog::Catalog& Environment::catalog_for(catalog::Oid relation) {
+  if (catalog::SchemaReads* reads = catalogs.schema_reads()) [[unlikely]] {
+    is_on_own_task() ? reads->note_relation(relation) : reads->note_all();
+  }
+  return latest_in_frame();
+}
+
+const catalog::Catalog& Environment::catalog_of_routines() {
+  if (catalog::SchemaReads* reads = catalogs.schema_reads()) [[unlikely]] {
+    reads->note_routine();
+  }
+  return *frame_->catalog(catalogs);
+}
+
 void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
+  if (catalog::SchemaReads* reads = catalogs.schema_reads()) [[unlikely]] {
+    const bool may_inline =
+        !plan.statement.routines.empty() || !plan.statement.skippable_routines.empty();
+    may_inline ? reads->note_routine() : reads->note_plan();
+    for (const catalog::Need& need : plan.statement.needs) {
+      need.table->virtual_rows != nullptr ? reads->note_all()
+                                          : reads->note_relation(need.table->oid);
+    }
+  }
   const catalog::Authority& role = identity.authority_of(actor);
   identity.require(plan.statement, *plan.catalog, role);
   require_policy_routines(identity, plan.statement.policies, *plan.catalog, role);
@@ -374,7 +397,7 @@ void Environment::hide_unreadable(SqlError& error, const catalog::Catalog& catal
 
 BindContext Environment::bind_context(const catalog::CatalogPtr& catalog) {
   use_catalog(catalog);
-  return {statement_catalog(), search_path(), functions, frame_->variables};
+  return {*frame_->catalog(catalogs), search_path(), functions, frame_->variables};
 }
 
 exec::Context Environment::execution_context(const txn::View& view,

@@ -129,10 +129,17 @@ class Environment final : public system::Host,
   void warn(const SqlError& warning);
   void notice(const SqlError& notice);
 
-  const catalog::Catalog& statement_catalog() override { return *frame_->catalog(catalogs); }
-  const catalog::Catalog& catalog_of_names() override {
-    return frame_->later_catalog() != nullptr ? *frame_->later_catalog() : statement_catalog();
+  const catalog::Catalog& statement_catalog() override {
+    note_catalog_read();
+    return *frame_->catalog(catalogs);
   }
+  const catalog::Catalog& catalog_of_names() override {
+    note_catalog_read();
+    return latest_in_frame();
+  }
+  const catalog::Catalog& catalog_for(catalog::Oid relation) override;
+  // As statement_catalog(), for a caller that looks only for a routine to run.
+  const catalog::Catalog& catalog_of_routines();
   DomainChecks& domain_checks() { return domain_checks_; }
   types::Value fit_domain(types::Value value, types::Type type, types::Context& context) override {
     return domain_checks_.fit(*this, value, type, context);
@@ -197,6 +204,15 @@ class Environment final : public system::Host,
 
  private:
   void apply_settings();
+  void note_catalog_read() {
+    if (catalog::SchemaReads* reads = catalogs.schema_reads()) [[unlikely]] {
+      reads->note_all();
+    }
+  }
+  const catalog::Catalog& latest_in_frame() {
+    return frame_->later_catalog() != nullptr ? *frame_->later_catalog()
+                                              : *frame_->catalog(catalogs);
+  }
   // Adds what the relation's owner logs in with that can change a function's result, but for what
   // this session's client has chosen.
   SettingsPtr with_owners_settings(SettingsPtr own, catalog::Oid relation) const;

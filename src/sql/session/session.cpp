@@ -1,5 +1,6 @@
 #include "sql/session/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -271,7 +272,26 @@ void Session::start(Portal& portal) {
     env_.replies.note_moved_cursor(fetch->cursor);
   }
   env_.portals.note_start(portal);
+  if (env_.transaction.validates_reads()) [[unlikely]] {
+    retry_.begin(portal);
+  }
   start_statement(env_, portal);
+}
+
+void Session::run_with_retries(Portal& portal, absl::FunctionRef<void()> attempt) {
+  if (!env_.transaction.validates_reads()) [[likely]] {
+    return attempt();
+  }
+  const absl::Cleanup end = [this] { retry_.end(); };
+  for (;; runtime::yield_point()) {
+    try {
+      return attempt();
+    } catch (const SqlError& error) {
+      if (!retry_.prepare(portal, error)) {
+        throw;
+      }
+    }
+  }
 }
 
 // The last statement's tag waits for the commit, so that it never reports work that is then lost.
@@ -286,12 +306,17 @@ void Session::run_statement(const PreparedPtr& statement, std::unique_ptr<Patter
   if (use && statement->is_query()) {
     statement->follow_pattern(env_, std::move(use), portal->arena, portal->parameters);
   }
-  start(*portal);
-  portal->columns = result_columns(env_, *statement);
-  if (portal->columns) {
-    env_.replies.client().describe_rows(*portal->columns, portal->formats);
-  }
-  const std::string tag = *send_result(*portal, 0);
+  std::string tag;
+  bool is_described = false;
+  run_with_retries(*portal, [&] {
+    start(*portal);
+    portal->columns = result_columns(env_, *statement);
+    if (portal->columns && !std::exchange(is_described, true)) {
+      env_.replies.client().describe_rows(*portal->columns, portal->formats);
+      retry_.note_description();
+    }
+    tag = *send_result(*portal, 0);
+  });
   count(*portal, *statement, pattern ? pattern->log_entry : statement->log_entry);
   portal->close();
   if (is_last) {
@@ -491,21 +516,23 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows, bool
   if (!portal_name.empty()) {
     env_.replies.note_moved_cursor(portal_name);
   }
-  if (portal->state() == Portal::State::kReady) {
-    require_same_columns(portal->columns, result_columns(env_, statement));
-    start(*portal);
-    if (max_rows != 0 && !can_pause(statement)) {
-      portal->store_rest(env_);
-    }
-  } else if (!portal->columns) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run",
-                   portal_name);
-  } else {
-    portal->reauthorize(env_);
-  }
   std::optional<std::string> tag;
-  const auto send = [&] { tag = send_result(*portal, max_rows); };
-  max_rows != 0 && portal->columns ? portal->note_used_rights(env_, send) : send();
+  run_with_retries(*portal, [&] {
+    if (portal->state() == Portal::State::kReady) {
+      require_same_columns(portal->columns, result_columns(env_, statement));
+      start(*portal);
+      if (max_rows != 0 && !can_pause(statement)) {
+        portal->store_rest(env_);
+      }
+    } else if (!portal->columns) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run",
+                     portal_name);
+    } else {
+      portal->reauthorize(env_);
+    }
+    const auto send = [&] { tag = send_result(*portal, max_rows); };
+    max_rows != 0 && portal->columns ? portal->note_used_rights(env_, send) : send();
+  });
   if (tag) {
     count(*portal, *portal->statement(), portal->statement()->log_entry);
     complete(*tag);
@@ -532,6 +559,7 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
       if (!batch) {
         break;
       }
+      check_reads(portal);
       writer.send(env_.replies.client(), batch, env_.functions);
       sent += batch.rows;
       if (sent >= exec::kBatchRows) {
@@ -542,6 +570,7 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
     while (portal.next(exec::kBatchRows)) {
     }
   }
+  check_reads(portal);
   env_.statement_timeout.stop();
   return max_rows != 0 && sent == max_rows ? std::nullopt : std::optional(portal.tag(sent));
 }

@@ -19,6 +19,7 @@
 #include "sql/session/environment.h"
 #include "sql/session/queries/foresight.h"
 #include "sql/session/queries/portal.h"
+#include "sql/session/transactions/statement_retry.h"
 
 namespace baton::sql {
 
@@ -132,6 +133,13 @@ class Session {
   void confirm_ahead(const Prepared& statement);
   bool run_if_replication_command(std::string_view text);
   void start(Portal& portal);
+  // `attempt` starts the portal if that is ready, and sends its result.
+  void run_with_retries(Portal& portal, absl::FunctionRef<void()> attempt);
+  void check_reads(const Portal& portal) const {
+    if (env_.transaction.validates_reads()) [[unlikely]] {
+      retry_.check(portal);
+    }
+  }
   void run_statement(const PreparedPtr& statement, std::unique_ptr<PatternUse> use, bool is_last);
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
@@ -139,6 +147,7 @@ class Session {
   void count(Portal& portal, const Prepared& statement, StatementLog::EntryPtr& entry);
 
   Environment env_;
+  StatementRetry retry_{env_};
   SqlText text_;
   bool is_fresh_ = false;         // That wait has ended since the statement began.
   bool was_just_parsed_ = false;  // In this exchange, so its Bind is of the same statement.

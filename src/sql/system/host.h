@@ -22,6 +22,10 @@ class Host : public types::EnumHost {
   virtual const txn::View* running_view() const = 0;
   // For the names of objects. It also has what the statement's own functions have made.
   virtual const catalog::Catalog& catalog_of_names() { return statement_catalog(); }
+  // The same, for a caller that looks at that relation only.
+  virtual const catalog::Catalog& catalog_for(catalog::Oid /*relation*/) {
+    return catalog_of_names();
+  }
   virtual catalog::Session& catalog_session() = 0;
   virtual const catalog::SessionFacts& facts() = 0;
   // Throws 25006 if the transaction is read-only. `command` is such as "nextval()".

@@ -12,7 +12,7 @@ using types::Value;
 using enum types::TypeId;
 
 const Table& sequence_of(Host& host, Oid oid) {
-  const catalog::Relation relation = host.catalog_of_names().find_relation(oid);
+  const catalog::Relation relation = host.catalog_for(oid).find_relation(oid);
   if (!relation) {
     throw SqlError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", oid);
   }
@@ -31,8 +31,7 @@ const Table& permitted_sequence(Host& host, Oid oid, catalog::Privileges privile
 
 const Table& sequence_to_change(Host& host, Oid oid, catalog::Privileges privileges) {
   const Table& sequence = permitted_sequence(host, oid, privileges);
-  host.catalog_session().require_name(host.catalog_of_names(), sequence,
-                                      host.facts().search_path());
+  host.catalog_session().require_name(host.catalog_for(oid), sequence, host.facts().search_path());
   return sequence;
 }
 

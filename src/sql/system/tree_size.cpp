@@ -8,7 +8,7 @@ namespace {
 
 TreeSize estimate_from_one_end(const txn::View& view, TreeId tree, txn::Direction direction) {
   constexpr std::size_t kSampledEntries = 64;
-  txn::Scan scan(view.of(tree), {}, direction);
+  txn::Scan scan(view.of(tree).for_use(txn::ReadUse::kEstimate), {}, direction);
   const std::span<const txn::Entry> sample = scan.next(kSampledEntries);
   if (sample.empty()) {
     return {};

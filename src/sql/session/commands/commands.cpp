@@ -121,6 +121,11 @@ void start_statement(Environment& env, Portal& portal) {
   if (!statement.is_query() && statement.statement()->as<ast::Transaction>() == nullptr) {
     env.replies.reveal_contents();  // It may commit before it writes a reply.
   }
+  if (const ast::Statement& tree = *statement.statement(); tree.as<ast::Prepare>() != nullptr ||
+                                                           tree.as<ast::Deallocate>() != nullptr ||
+                                                           tree.as<ast::Discard>() != nullptr) {
+    env.replies.note_effect();
+  }
   std::visit([&](const auto& node) { start(env, portal, node); }, statement.statement()->node);
 }
 

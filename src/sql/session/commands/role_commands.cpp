@@ -12,6 +12,8 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxRoleSettings = 100;
+// Earlier releases refuse it, and so would refuse each login.
+constexpr ClusterVersion kVersionOfSerializable{6};
 
 std::string_view name_of(std::string_view setting) { return setting.substr(0, setting.find('=')); }
 
@@ -33,8 +35,10 @@ void change_settings(Environment& env, const ast::AlterRoleSetting& statement,
     env.notice(catalog::no_such_role(*value));  // A dump can hold a role that has since gone.
   } else if (name == "role") {
     env.identity.role_to_set(*value);
-  } else {
-    Settings::defaults()->with(name, *value);
+  } else if (Settings::defaults()->with(name, *value)->values().isolation ==
+                 Isolation::kSerializable &&
+             env.engine.store.log().version() < kVersionOfSerializable) {
+    throw unsupported("a stored default of SERIALIZABLE before cluster version 6");
   }
   if (settings.size() == kMaxRoleSettings) {
     throw SqlError(sqlstate::kProgramLimitExceeded,

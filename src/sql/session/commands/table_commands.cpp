@@ -166,7 +166,13 @@ ddl::Context ddl_context(Environment& env) {
                        env,
                        env.functions,
                        env.engine.workspace,
-                       [&env](const SqlError& message) { env.notice(message); },
+                       [&env](const SqlError& message) {
+                         // IF EXISTS and IF NOT EXISTS keep no lock on what they pass over.
+                         if (catalog::SchemaReads* reads = env.catalogs.schema_reads()) {
+                           reads->note_all_of_newest();
+                         }
+                         env.notice(message);
+                       },
                        [&env](const SqlError& message) { env.warn(message); },
                        [&env](const plan::Plan& plan) { env.authorize(plan); },
                        [&env] { env.block.commit_if_implicit(); },

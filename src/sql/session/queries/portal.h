@@ -90,6 +90,11 @@ class Portal final : public exec::RowSource {
   void close();
   // For a statement that ended its own transaction, and has rows all the same.
   void reopen() { state_ = State::kReady; }
+  // For a closed one, whose statement is to run again.
+  void rewind() {
+    reopen();
+    position_ = 0;
+  }
 
   Arena arena;
   std::vector<types::Value> parameters;

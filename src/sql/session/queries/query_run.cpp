@@ -68,7 +68,9 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
         env.transaction.lock_table(table, txn::TableLock::kWrite);
       }
     }
-    txn::View view = env.open_view(writes ? Intent::kWrite : Intent::kRead);
+    const Intent intent = writes ? Intent::kWrite : Intent::kRead;
+    env.transaction.catch_up(intent);
+    txn::View view = env.open_view(intent);
     plan = &plan_for(view);
     env.authorize(*plan);
     if (!exec::await_readable(env.transaction, *plan, awaited) &&

@@ -53,12 +53,14 @@ void HeldReplies::note_request() {
 
 void HeldReplies::note_lock(const txn::AdvisoryLock& lock) {
   schedule_point("effect.made");
+  note_effect();
   ++locks_[lock];
   gate_.take_lock();
 }
 
 void HeldReplies::note_irreversible() {
   schedule_point("effect.made");
+  note_effect();
   gate_.make_irreversible_effect();
   locks_.clear();
   runtime::Task::current().defer_interrupts(kTimeToEnd);

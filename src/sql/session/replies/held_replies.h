@@ -39,6 +39,7 @@ class HeldReplies {
   Client& client() {
     require_not_withdrawn();
     reveal_contents();
+    note_effect();
     return client_;
   }
   // A command tag. The statement has told reveal() what that shows.
@@ -78,6 +79,10 @@ class HeldReplies {
   void note_moved_cursor(std::string_view name) { moved_cursors_.emplace(name); }
   // The statement timeout that the waits below are under.
   void set_time_limit(std::optional<Duration> limit) { time_limit_ = limit; }
+
+  // Counts the replies written, and all else that running a statement again would do twice.
+  std::uint64_t effects() const { return effects_; }
+  void note_effect() { ++effects_; }
 
   const ReplyGate& gate() const { return gate_; }
   bool may_leave() const;
@@ -121,6 +126,7 @@ class HeldReplies {
   ReplyGate gate_;
   txn::ReadLease::Round round_{};  // Of the newest request.
   int whole_transactions_ = 0;     // Commits since a reply was last due in the middle of one.
+  std::uint64_t effects_ = 0;
   std::optional<Duration> time_limit_;
   std::unique_ptr<SqlError> withdrawal_;
   Deadline commits_spared_until_ = kNever;  // Set by the step's first inner commit.

@@ -19,7 +19,7 @@ using catalog::Routine;
 
 const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
   const auto oid = static_cast<catalog::Oid>(oid_and_mark);
-  const catalog::Catalog& catalog = env.statement_catalog();
+  const catalog::Catalog& catalog = env.catalog_of_routines();
   const Routine* routine = catalog.find_routine(oid);
   if (routine == nullptr) {
     throw SqlError(sqlstate::kUndefinedFunction, "function with OID {} does not exist", oid);

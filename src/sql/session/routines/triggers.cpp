@@ -143,7 +143,7 @@ std::string_view Triggers::pack(const Event& event, catalog::Oid trigger) {
 
 bool Triggers::fire(const Trigger& trigger, const Event& event, std::span<Value> new_row,
                     Arena* arena) {
-  const catalog::Routine* routine = env_.statement_catalog().find_routine(trigger.routine);
+  const catalog::Routine* routine = env_.catalog_of_routines().find_routine(trigger.routine);
   if (routine == nullptr && event.table.is_temporary()) {
     throw SqlError(sqlstate::kUndefinedFunction, "the function of trigger \"{}\" has been dropped",
                    trigger.name);

@@ -191,7 +191,6 @@ std::string date_style(Name name, Text text, SettingValues& values) {
 
 std::string isolation(Name name, Text text, SettingValues& values) {
   values.isolation = parse_isolation(name, text);
-  refuse_serializable(values.isolation);
   return std::string(isolation_name(values.isolation));
 }
 
@@ -395,14 +394,5 @@ Isolation parse_isolation(std::string_view name, std::string_view text) {
 }
 
 std::string_view isolation_name(Isolation isolation) { return kIsolationNames.at(raw(isolation)); }
-
-void refuse_serializable(Isolation isolation) {
-  if (isolation == Isolation::kSerializable) {
-    throw unsupported("the SERIALIZABLE isolation level")
-        .with_hint(
-            "Use READ COMMITTED. Have every writer lock one common row, such as the parent, with "
-            "FOR UPDATE, and then read in a later statement what its decision rests on.");
-  }
-}
 
 }  // namespace baton::sql

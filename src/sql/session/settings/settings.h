@@ -79,7 +79,6 @@ std::optional<std::chrono::milliseconds> parse_milliseconds(std::string_view tex
 bool parse_boolean_setting(std::string_view name, std::string_view text);
 Isolation parse_isolation(std::string_view name, std::string_view text);
 std::string_view isolation_name(Isolation isolation);
-void refuse_serializable(Isolation isolation);
 
 class Settings {
  public:

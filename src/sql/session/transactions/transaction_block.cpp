@@ -34,8 +34,8 @@ void warn_of_state(Environment& env, const SqlError& warning) {
   }
 }
 
-// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL. SERIALIZABLE orders a transaction only
-// among serializable writers. There are none, so a snapshot gives a reader all that it promises.
+// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL. SERIALIZABLE is REPEATABLE READ, and a
+// writer also has its reads validated.
 txn::Isolation engine_isolation(Isolation isolation) {
   return isolation >= Isolation::kRepeatableRead ? txn::Isolation::kRepeatableRead
                                                  : txn::Isolation::kReadCommitted;
@@ -61,6 +61,7 @@ void TransactionBlock::start(Modes modes) {
   time_limit_ = env_.settings.values().transaction_timeout;
   timeout_.start(time_limit_);
   modes_ = modes;
+  follow_modes();
   active_ = true;
   in_script_ = queried_ = false;
   statements_ = 0;
@@ -132,6 +133,7 @@ void TransactionBlock::ended(bool committed) {
   env_.engine.usage.count(committed ? exec::Usage::kCommit : exec::Usage::kRollback);
   active_ = false;
   savepoints_.clear();
+  statement_mark_.reset();
   work_.clear();
   timeout_.stop();
   parts_.end_transaction(committed);
@@ -200,10 +202,6 @@ std::string_view TransactionBlock::run(const ast::Transaction& statement) {
       if (status_ == TransactionStatus::kInBlock) {
         warn_of_state(env_, too_late("there is already a transaction in progress"));
       }
-      // A script that goes on after the refusal must not find itself in autocommit.
-      if (is_serializable_writer(statement.modes)) {
-        status_ = TransactionStatus::kInBlock;
-      }
       set_modes(statement.modes);
       status_ = TransactionStatus::kInBlock;
       return statement.kind == Kind::kBegin ? "BEGIN" : "START TRANSACTION";
@@ -247,15 +245,16 @@ std::string_view TransactionBlock::end_block(const ast::Transaction& statement) 
   return tag;
 }
 
-bool TransactionBlock::is_serializable_writer(const ast::TransactionModes& changes) const {
-  return changes.isolation.value_or(modes_.isolation) == Isolation::kSerializable &&
-         !changes.read_only.value_or(modes_.read_only);
+// Writers take effect in the log's order, so any snapshot gives a reader all that it is promised.
+// But a transaction can write again once a savepoint that it set READ ONLY in has ended.
+void TransactionBlock::follow_modes() {
+  if (savepoints_.empty()) {
+    env_.transaction.validate_reads(modes_.isolation == Isolation::kSerializable &&
+                                    !modes_.read_only);
+  }
 }
 
 void TransactionBlock::set_modes(const ast::TransactionModes& modes) {
-  if (is_serializable_writer(modes)) {
-    refuse_serializable(Isolation::kSerializable);
-  }
   if (modes.isolation) {
     set_isolation(*modes.isolation);
   }
@@ -263,6 +262,7 @@ void TransactionBlock::set_modes(const ast::TransactionModes& modes) {
     set_read_only(*modes.read_only);
   }
   modes_.deferrable = modes.deferrable.value_or(modes_.deferrable);
+  follow_modes();
 }
 
 void TransactionBlock::set_isolation(Isolation isolation) {
@@ -336,8 +336,14 @@ std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepo
   return newest.base() - 1;
 }
 
-void TransactionBlock::undo_to_last_savepoint() {
-  const Savepoint& savepoint = savepoints_.back();
+void TransactionBlock::mark_statement() {
+  statement_mark_ = {{}, parts_.mark(), modes_.read_only, {}, work_.size()};
+  std::get<txn::Savepoint>(statement_mark_->parts).is_for_retry = true;
+}
+
+void TransactionBlock::undo_statement() { undo_to(*statement_mark_); }
+
+void TransactionBlock::undo_to(const Savepoint& savepoint) {
   parts_.rollback_to(savepoint.parts);
   modes_.read_only = savepoint.read_only;
   work_.resize(savepoint.earlier_work);

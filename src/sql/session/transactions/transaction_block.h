@@ -81,6 +81,12 @@ class TransactionBlock {
   // The result expires if a rollback to a savepoint goes back past this moment.
   std::weak_ptr<const void> present_work();
 
+  // For StatementRetry. The mark goes when the transaction ends.
+  void mark_statement();
+  bool has_statement_mark() const { return statement_mark_.has_value(); }
+  void undo_statement();
+  void forget_statement_mark() { statement_mark_.reset(); }
+
   void import_snapshot(std::string_view token);
   std::string export_snapshot(const txn::View& view);
 
@@ -115,7 +121,7 @@ class TransactionBlock {
   void rollback(std::optional<Duration> limit = std::nullopt);
   void ended(bool committed);
   std::string_view end_block(const ast::Transaction& statement);
-  bool is_serializable_writer(const ast::TransactionModes& changes) const;
+  void follow_modes();
   void set_isolation(Isolation isolation);
   void set_read_only(bool read_only);
   bool has_deferred_work() const;
@@ -123,7 +129,8 @@ class TransactionBlock {
   void add_savepoint(const std::string& name);
   std::vector<Savepoint>::iterator find_savepoint(const std::string& name,
                                                   std::string_view command);
-  void undo_to_last_savepoint();
+  void undo_to(const Savepoint& savepoint);
+  void undo_to_last_savepoint() { undo_to(savepoints_.back()); }
 
   Environment& env_;
   TransactionParts parts_;
@@ -134,6 +141,7 @@ class TransactionBlock {
   std::uint64_t statements_ = 0;
   Modes modes_;
   std::vector<Savepoint> savepoints_;
+  std::optional<Savepoint> statement_mark_;
   std::vector<std::shared_ptr<const void>> work_;
   Lsn last_commit_{};
   runtime::Timeout timeout_;

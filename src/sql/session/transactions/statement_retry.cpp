@@ -1,0 +1,89 @@
+#include "sql/session/transactions/statement_retry.h"
+
+#include <algorithm>
+
+#include "runtime/interrupts.h"
+#include "sql/session/environment.h"
+
+namespace baton::sql {
+namespace {
+
+// A long statement that reads a busy table would never get through.
+constexpr int kMostRetries = 100;
+constexpr Duration kTimeForRetries = std::chrono::seconds(1);
+
+bool can_run_twice(const ast::Statement& statement) {
+  return statement.as<ast::QueryPtr>() != nullptr || statement.as<ast::Execute>() != nullptr ||
+         statement.as<ast::Call>() != nullptr || statement.as<ast::Do>() != nullptr;
+}
+
+bool may_rest_on_rows(const SqlError& error) {
+  return !runtime::is_interrupt(error) && error.state != sqlstate::kDeadlockDetected &&
+         error.state != sqlstate::kLockNotAvailable;
+}
+
+}  // namespace
+
+void StatementRetry::begin(const Portal& portal) {
+  if (!std::exchange(is_retrying_, false)) {
+    retries_ = 0;
+  }
+  end();
+  env_.transaction.keep_reads();
+  // A function could move another cursor, which no rollback undoes.
+  const auto is_own = [&](const auto& named) { return named.second.get() == &portal; };
+  if (can_run_twice(*portal.statement()->statement()) &&
+      std::ranges::all_of(env_.portals.named(), is_own)) {
+    portal_ = &portal;
+    effects_ = env_.replies.effects();
+    env_.block.mark_statement();
+  }
+}
+
+bool StatementRetry::is_possible(const Portal& portal) const {
+  return portal_ == &portal && effects_ == env_.replies.effects() &&
+         env_.block.has_statement_mark() && env_.transaction.has_movable_snapshot();
+}
+
+void StatementRetry::check(const Portal& portal) const {
+  if (is_possible(portal) || (env_.transaction.is_ahead_of_snapshot() &&
+                              portal.statement()->statement()->as<ast::Transaction>() == nullptr)) {
+    env_.transaction.require_current_reads();
+  }
+}
+
+bool StatementRetry::prepare(Portal& portal, const SqlError& error) {
+  txn::Transaction& transaction = env_.transaction;
+  const bool is_conflict = error.state == sqlstate::kSerializationFailure;
+  if (!may_rest_on_rows(error) || !(is_conflict || transaction.is_ahead_of_snapshot())) {
+    return false;
+  }
+  if (retries_ == 0) {
+    last_retry_ = after(kTimeForRetries);
+  }
+  if (is_possible(portal) && retries_ < kMostRetries && Clock::now() < last_retry_ &&
+      transaction.could_retry_statement()) {
+    portal.close();
+    env_.block.undo_statement();
+    if (!transaction.move_for_retry()) {
+      throw is_conflict ? error : txn::concurrent_change("update");
+    }
+    ++retries_;
+    is_retrying_ = true;
+    portal.rewind();
+    env_.use_newest_catalog();
+    return true;
+  }
+  if (!is_conflict) {
+    transaction.require_current_reads();
+  }
+  return false;
+}
+
+void StatementRetry::end() {
+  if (std::exchange(portal_, nullptr) != nullptr) {
+    env_.block.forget_statement_mark();
+  }
+}
+
+}  // namespace baton::sql

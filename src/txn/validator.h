@@ -1,0 +1,86 @@
+// What a serializable writer has read, and the check that no commit has changed that since.
+//
+// Invariant: at the position of its watch, all that the transaction has read was the newest.
+//
+// A read that a lock protects, such as a constraint's check, needs no validation while the lock is
+// held. So those are kept apart, and count only once a rollback to a savepoint may have freed it.
+//
+// Several tasks may call note() at once, while the transaction does nothing else.
+#pragma once
+
+#include <functional>
+
+#include "base/spin_lock.h"
+#include "txn/dependencies.h"
+#include "txn/read_set.h"
+#include "txn/recent_writes.h"
+#include "txn/snapshot.h"
+
+namespace baton::txn {
+
+struct Core;
+
+class Validator {
+ public:
+  // `check_schema` is as in Transaction::set_schema_check(). The arguments must outlive it.
+  Validator(Core& core, Dependencies& dependencies, const std::function<Lsn()>& check_schema);
+
+  // For each transaction. end() follows.
+  void begin();
+
+  void note(const KeySpan& span, ReadUse use);
+  // The transaction has changed the version of the key that its snapshot has, and so holds it.
+  void note_changed(TreeId tree, std::string_view key) { statement_.forget(tree, key); }
+  // It has locked a newer version of the key than its snapshot has. Returns whether that may take
+  // the place of the statement's one read of it.
+  bool replace_read(TreeId tree, std::string_view key);
+  // It has rolled back to a savepoint, and so lost the locks on what it wrote or checked.
+  void note_locks_lost(WriteSet& written);
+  // Whether it has used what is newer than its snapshot.
+  bool is_ahead() const { return is_ahead_; }
+
+  // The client may know of all that has been read so far.
+  void begin_statement() { earlier_.take(statement_); }
+  // Whether the running statement, but none before it, has met what is newer than the snapshot.
+  bool is_statement_behind() const;
+  // The running statement has been undone, and the client knows nothing of it.
+  void forget_statement() { statement_.clear(); }
+
+  // Begins to watch at the appended end, unless it does already.
+  void start();
+  // Begins to watch at an imported snapshot.
+  void start_at(const Snapshot& imported);
+  // Sets `appended` to the snapshot at the appended end, and goes on from there. Returns false, and
+  // stays where it is, if a read is no longer the newest, or if the schema is not `schema_version`.
+  bool move_to_end(Snapshot& appended, std::optional<Lsn> schema_version);
+
+  // Throws 40001 if a row that it has read is no longer the newest.
+  void require_current() const;
+  // The same for the catalog too, just before a commit. Only a commit or end() may follow.
+  void prepare_commit();
+  // Finishes that check under the commit mutex. If it fails, prepare_commit() again.
+  bool allows_commit(Lsn schema_version);
+
+  void end();
+
+ private:
+  using Found = RecentWrites::Watch::Found;
+
+  bool has_reads() const { return !earlier_.empty() || !statement_.empty(); }
+  bool conflicts(std::string_view written) const;
+  void require_nothing(Found found) const;
+
+  Core& core_;
+  Dependencies& dependencies_;
+  const std::function<Lsn()>& check_schema_;
+  RecentWrites::Watch watch_;
+  Lsn schema_version_{};  // Its reads of the catalog hold up to this.
+  bool is_ahead_ = false;
+
+  PlainSpinLock noting_;
+  ReadSet earlier_;
+  ReadSet statement_;
+  ReadSet under_locks_;
+};
+
+}  // namespace baton::txn
