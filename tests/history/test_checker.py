@@ -616,6 +616,56 @@ def keep_a_table_on_one_node(story):
     story.replica.tables = {"t": "0 "}
 
 
+def mark(story, txn, cell, position=0, bounds=(), outcome="ok", is_kept=True):
+    story.add(Operation("cell", "read_and_mark", 0, True, 1, 2, outcome, txn=txn, marked=[cell],
+                        commit_lsn=position, bounds=list(bounds)))
+    for final in story.history.finals if is_kept else []:
+        final.marks.append([cell, 1 + sum(each[0] == cell for each in final.marks), txn])
+
+
+@breaks()
+def read_and_mark_in_order(story):
+    mark(story, 11, 0, 10, [[1, 0, 0]])
+    mark(story, 12, 1, 0, [[0, 1, 1]], "unknown")
+    mark(story, 13, 1, 30, [[0, 1, 9]])
+    mark(story, 14, 1, 0, [[0, 0, 0]], "unknown", is_kept=False)
+    story.add(Operation("read", "view_cells", 1, False, 1, 2, "ok", bounds=[[0, 1, 1], [1, 1, 1]]))
+
+
+@breaks("marks_are_of_commits")
+def lose_a_mark(story):
+    mark(story, 11, 0, 10, is_kept=False)
+
+
+@breaks("marks_are_of_commits")
+def keep_a_refused_mark(story):
+    mark(story, 11, 0, outcome="failed")
+
+
+@breaks("serializable_transactions_follow_commit_order")
+def miss_an_earlier_commit(story):
+    mark(story, 11, 0, 10)
+    mark(story, 12, 1, 20, [[0, 0, 0]])
+
+
+@breaks("serializable_transactions_follow_commit_order")
+def skew_two_unanswered_writes(story):
+    mark(story, 11, 0, 0, [[1, 0, 0]], "unknown")
+    mark(story, 12, 1, 0, [[0, 0, 0]], "unknown")
+
+
+@breaks("serializable_transactions_follow_commit_order")
+def view_a_later_commit_without_an_earlier(story):
+    mark(story, 11, 0, 10)
+    mark(story, 12, 1, 20)
+    story.add(Operation("read", "view_cells", 1, False, 1, 2, "ok", bounds=[[0, 0, 0], [1, 1, 1]]))
+
+
+@breaks("serializable_transactions_follow_commit_order")
+def view_a_count_that_was_not_kept(story):
+    story.add(Operation("read", "view_cells", 1, False, 1, 2, "ok", bounds=[[0, 1, 1]]))
+
+
 @breaks("the_cluster_stays_up")
 def crash_a_node(story):
     story.history.incidents.append(Incident("node1 ended by itself"))

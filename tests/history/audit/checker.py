@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, pairwise
 from operator import le
 
-from . import fresh, model, names, past, stream_checks
+from . import cells, fresh, model, names, past, stream_checks
 from .evidence import Evidence, name
 from .records import History, Operation, View
 
@@ -27,6 +27,7 @@ ALLOWED_ERRORS = {
     "copy": {""},
     "payment": SESSION_ENDED | {"57014"},
     "posting": SESSION_ENDED | {"40P01", "57014"},
+    "cell": SESSION_ENDED | {"40001", "40P01", "57014"},
     "name": SESSION_ENDED | {"08006"},
 }
 ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"},
@@ -371,7 +372,7 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     a_lock_shows_its_last_holders_commit, outcomes_are_told_truly, transaction_ids_never_repeat,
     finished_copies_can_be_restored, postings_add_up, notifications_follow_commits,
     each_key_is_paid_once, nodes_end_equal, fresh.fresh_reads_are_never_stale,
-    *names.CHECKS, *past.CHECKS, *stream_checks.CHECKS]
+    *cells.CHECKS, *names.CHECKS, *past.CHECKS, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -408,8 +409,10 @@ def tally(history: History) -> Counter[str]:
         counts["notifications heard"] += len(op.heard)
         counts["withdrawals"] += op.form == "withdraw" and op.outcome == "ok"
         counts["outcomes told"] += op.status in ("committed", "aborted")
-        if op.outcome == "ok" and op.kind in ("write", "copy", "posting", "name"):
+        if op.outcome == "ok" and op.kind in ("write", "copy", "posting", "name", "cell"):
             counts[f"{op.kind} ok, {op.form}"] += 1
+        if op.outcome == "ok":
+            counts.update(f"serializable {op.kind}s by {way}" for way in op.ways)
         counts["imports by name"] += op.form == "import_by_name" and bool(op.views)
         counts["past moments read"] += op.form == "rewind" and bool(op.views)
         counts["streamed commits"] += len(op.deliveries)

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -31,6 +31,7 @@ class Shared:
     latest: deque[Operation] = field(default_factory=lambda: deque(maxlen=20))
     unanswered: deque[Operation] = field(default_factory=deque)
     names: list[str] = field(default_factory=list)  # Of kept snapshots, with the newest last.
+    cells: Counter[int] = field(default_factory=Counter)  # The highest count seen of each.
 
 
 def read_view(session: Session, with_scans: bool = False, query: str = statements.VIEW,
@@ -84,7 +85,7 @@ class Client:
                               connected=session.connected)
         try:
             yield session, operation
-            if kind != "write":
+            if kind not in ("write", "cell"):
                 operation.outcome = "ok"
         except Failure as failure:
             operation.sqlstate, operation.message = failure.sqlstate, str(failure)[:300]
@@ -116,7 +117,7 @@ class Writer(Client):
                                    self.from_its_snapshot, self.past_a_savepoint, self.in_vain,
                                    self.by_merge, self.by_copy, self.under_a_deferred_key,
                                    self.against_a_deferred_key, self.by_function,
-                                   self.by_procedure])
+                                   self.by_procedure, self.serializably])
         lanes = self.chance.sample(range(1, model.LANES), self.chance.randint(1, 3))
         self.write(form, sorted(lanes))
 
@@ -147,6 +148,17 @@ class Writer(Client):
         operation.views.append(read_view(session))
         counts = dict(enumerate(operation.views[0].counts))
         send(session, operation, *advance_all(operation, counts))
+        self.commit(session, operation, "COMMIT")
+
+    def serializably(self, session: Session, operation: Operation) -> None:
+        """Its lanes are hot, so its statements are often run again from a later snapshot."""
+        begin = "BEGIN ISOLATION LEVEL SERIALIZABLE"
+        if self.chance.random() < 0.5:
+            self.commit(session, operation, begin, *advance_all(operation), "COMMIT",
+                        pipelined=self.chance.random() < 0.5)
+            return
+        for statement in (begin, *advance_all(operation)):
+            send(session, operation, statement)
         self.commit(session, operation, "COMMIT")
 
     def past_a_savepoint(self, session: Session, operation: Operation) -> None:

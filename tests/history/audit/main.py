@@ -43,6 +43,8 @@ def parse_arguments() -> argparse.Namespace:
         mode.add_argument("--pgbench-rate", type=int, default=2000)
         mode.add_argument("--postings", action="store_true",
                           help="also keep a ledger of triggers and partitions, and listen")
+        mode.add_argument("--level", default="SERIALIZABLE",
+                          help="of those who must be serializable; a weaker one must be caught")
         mode.add_argument("--stream", action="store_true",
                           help="publish every table, and follow two slots")
     local.add_argument("--baton", type=Path, default=ROOT / "build" / "baton")
@@ -86,7 +88,7 @@ def load_for(options: argparse.Namespace, hosts: list[str]) -> recorder.Load:
     return recorder.Load(hosts, options.out, options.seed, options.processes,
                          options.pgbench_scale, options.pgbench_rate, options.stream,
                          options.postings, getattr(options, "history", False),
-                         getattr(options, "borrowers", 0))
+                         getattr(options, "borrowers", 0), options.level)
 
 
 def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:

@@ -14,7 +14,8 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, fresh, guards, names, outcomes, past, payments, postings, purses, statements
+from . import (cells, clients, fresh, guards, names, outcomes, past, payments, postings, purses,
+               statements)
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -37,6 +38,7 @@ class Load:
     postings: bool
     history: bool = False
     borrowers: int = 0  # The last of the hosts. They serve no slot.
+    level: str = "SERIALIZABLE"  # Of the clients in cells.py.
 
 
 def retry(attempt: Callable[[], Result]) -> Result:
@@ -88,7 +90,7 @@ def prepare(load: Load) -> None:
     subprocess.run(pgbench(load, "-i", "-I", "dtpG", f"--scale={load.pgbench_scale}"),
                    check=True, capture_output=True)
     lsn = on_primary(load.hosts, *statements.CREATE, *statements.routines(),
-                     *guards.CREATE, *purses.CREATE,
+                     *guards.CREATE, *purses.CREATE, *cells.CREATE,
                      *([*postings.CREATE, *payments.create()] if load.postings else []),
                      *(statements.PUBLISH if load.stream else []))
     for host in load.hosts:
@@ -144,6 +146,8 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
         team += [role(shared, next(seeds))
                  for role in (names.Namer, names.NameReader, names.NameReader)]
     team += [fresh.FreshReader(shared, next(seeds), node) for node in nodes]
+    team += [cells.Marker(shared, next(seeds), load.level) for _ in range(2)]
+    team += [cells.Viewer(shared, next(seeds), node) for node in nodes]
     run_team(team, stopping, parent)
 
 
@@ -204,6 +208,7 @@ def read_final(host: str, node: int, lsn: str, token: str) -> Final:
                       int(session.row(statements.ENTRIES_BY_INDEX)[0]),
                       [int(total) for total in session.row(statements.BOOKS)],
                       int(session.row(statements.QUEUED_BYTES)[0]))
+        final.marks = [[int(value) for value in row] for row in session.ask(cells.MARKS)[0].rows]
         if session.row("SELECT to_regclass('till.payments') IS NULL") == ["f"]:
             final.paid_keys = [int(key) for key, in session.ask(payments.PAID_KEYS)[0].rows]
         session.ask("COMMIT")
@@ -218,7 +223,7 @@ def record_finals(load: Load, journal: Journal, gone: list[int]) -> None:
     hosts = {node: host for node, host in enumerate(load.hosts) if node not in gone}
     in_turn = itertools.cycle(hosts.values())
     try:
-        lsn = on_primary(list(hosts.values()), *statements.SEAL)
+        lsn = on_primary(list(hosts.values()), *statements.SEAL, cells.SEAL)
         exporter = retry(lambda: caught_up(next(in_turn), lsn))
         token = exporter.ask(clients.BEGIN_READ, "SELECT pg_export_snapshot()")[1].rows[0][0]
     except Failure as failure:

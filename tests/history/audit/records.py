@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 Outcome = Literal["ok", "failed", "unknown"]
 Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse", "outcome",
-               "copy", "posting", "payment", "name"]
+               "copy", "posting", "payment", "name", "cell"]
 Why = Literal["stopped or led", "replaced its data"]
 
 
@@ -84,6 +84,10 @@ class Operation:
     # Payments, as payments.py describes them.
     key: int = 0
     paid: bool = False  # Its commit was acknowledged, and it had found the key unused.
+    # Serializable transactions, as cells.py describes them.
+    bounds: list[list[int]] = field(default_factory=list)  # A cell, its least count and its most.
+    ways: list[str] = field(default_factory=list)  # In which it read them.
+    marked: list[int] = field(default_factory=list)
 
 
 @dataclass
@@ -97,6 +101,7 @@ class Final:
     queued_bytes: int = 0  # Of changes to pages that were not in memory, since it last started.
     tables: dict[str, str] = field(default_factory=dict)  # A digest of all the rows of each.
     paid_keys: list[int] = field(default_factory=list)
+    marks: list[list[int]] = field(default_factory=list)  # Cell, count and transaction.
 
 
 @dataclass

@@ -109,6 +109,15 @@ class Session:
         self.start_copy(statement, Status.COPY_IN)
         self.exchange(send_rows, pipelined=False)
 
+    def copy_out(self, statement: str) -> list[list[str]]:
+        def take_rows() -> None:
+            while (line := self.connection.get_copy_data(0))[0] > 0:
+                rows.append(text(bytes(line[1])).split())
+        rows: list[list[str]] = []
+        self.start_copy(statement, Status.COPY_OUT)
+        self.exchange(take_rows, pipelined=False)
+        return rows
+
     def exchange(self, send: Callable[[], None], pipelined: bool) -> list[Reply]:
         replies: list[Reply] = []
         errors: list[Failure] = []
@@ -173,6 +182,8 @@ class Session:
     def expect_copy(self, kind: Status = Status.COPY_BOTH) -> None:
         result = self.next_result(time.monotonic() + self.patience, pipelined=False)
         if result is None or result.status != kind:
+            while result and self.next_result(time.monotonic() + self.patience, pipelined=False):
+                pass
             raise read_error(result) if result else Failure("the stream ended")
 
     def receive_copy(self, seconds: float) -> bytes:
