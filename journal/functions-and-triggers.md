@@ -102,4 +102,7 @@ A scan that filters and sums by a function takes 19 ms against 75. These are CPU
 | In the planner, as PostgreSQL does | Rights to a view's functions are checked when they run, so a plan without the call would lose the check. Expression indexes would need the same rewriting |
 | **In the binder, in filters and aggregates' arguments** | No other clause has to recognize the call there, as a select list must one in `GROUP BY`. A function that is in an index stays a call |
 
-A body is first bound in a statement of its own, since a binder cannot take back what a failed attempt has recorded. Calls in select lists and set-returning functions are not inlined.
+A body is first bound in a statement of its own, since a binder cannot take back what a failed attempt has recorded. Calls in select lists are not inlined.
+
+Of 44 reports on another ledger, the two worst then were a function that takes a row (1,560 times PostgreSQL's CPU) and a filter over one that returns a set (1,200 times). Both are inlined too.
+Arguments were first the columns of an enclosing scope. That would have made `sum($1)` in a body an aggregate of that scope, so they are now the body's variables.

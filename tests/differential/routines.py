@@ -55,6 +55,16 @@ def inlined(queries: Queries) -> Iterator[Statement]:
         f"SELECT count({call}), bool_or({call}) FROM {rows}",
         f"CREATE VIEW calling AS SELECT n, id FROM (VALUES (0), (1)) v (n) LEFT JOIN {rows} "
         f"ON id % 2 = n AND {call} IS NOT FALSE", "TABLE calling", "DROP FUNCTION f CASCADE"))
+    column, fields = columns[0], table_source(table, "r").values
+    inner = maker.condition([*fields, Value("given", column.type.kind)], 1)
+    yield from map(Statement.of, (
+        f"CREATE FUNCTION f(given {column.type.name}) RETURNS SETOF {table.name} STABLE "
+        f"LANGUAGE sql AS $f$ SELECT * FROM {rows} WHERE {inner} "
+        f"{pick(['', 'ORDER BY id DESC LIMIT 5'])} $f$",
+        f"CREATE FUNCTION g(r {table.name}) RETURNS bool STABLE LANGUAGE sql "
+        f"AS $f$ SELECT {maker.condition(fields, 1)} $f$",
+        f"SELECT * FROM f({random_cell(queries.random, column)}) r WHERE g(r)",
+        "DROP FUNCTION f, g"))
 
 
 def guarded(changes: Round, queries: Queries) -> Iterator[Statement]:

@@ -51,10 +51,6 @@ void Binder::allow_parameters(std::span<const TypeId> declared) {
 }
 
 ExprPtr Binder::parameter(int number) {
-  if (const ExprList* arguments = inlining.arguments;
-      arguments != nullptr && number >= 1 && number <= std::ssize(*arguments)) {
-    return (*arguments)[number - 1];
-  }
   if (variables != nullptr) {
     const std::string name = fmt::format("${}", number);
     if (ExprPtr value = bind_variable(*this, {&name, 1}, false)) {

@@ -58,8 +58,7 @@ struct RecordField {
 // For inlining.h.
 struct Inlining {
   catalog::SearchPath search_path;                // The session's, in stored text too.
-  const ExprList* arguments = nullptr;            // Of the body that is being bound.
-  std::size_t depth = 0;                          // How many bodies that is inside.
+  std::size_t depth = 0;                          // How many bodies the binder is inside.
   std::vector<const catalog::Routine*> routines;  // One for each call so far.
 };
 

@@ -7,6 +7,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/field_uses.h"
+#include "sql/bind/inlining.h"
 #include "sql/bind/join.h"
 #include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
@@ -409,7 +410,10 @@ class FromBinder {
       expand.ordinality = binder_.new_column(TypeId::kInt8, "ordinality");
       columns.push_back({"ordinality", binder_.reference(*expand.ordinality)});
     }
-    RelPtr rel = maker.compute(make_rel(std::move(expand)));
+    const RelPtr body = calls.size() == 1 && !functions.with_ordinality && listed.empty()
+                            ? inline_rows(binder_, expand.calls[0])
+                            : nullptr;
+    RelPtr rel = maker.compute(body ? hide_rows(body) : make_rel(std::move(expand)));
     RangeEntry& entry =
         add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), columns, item.alias);
     entry.scalar = columns.size() == 1 && row_type == TypeId::kInvalid;

@@ -15,4 +15,7 @@ bool postgresql_would_inline(const catalog::Routine& routine);
 // types and order. The caller lists the routine among those that the statement needs the right to.
 ExprPtr inline_call(Scope& scope, const catalog::Routine& routine, const ExprList& args);
 
+// A relation with the columns of a call in FROM, or null if the call must stay.
+RelPtr inline_rows(Binder& binder, const bound::SetCall& set);
+
 }  // namespace baton::sql::binding

@@ -399,7 +399,9 @@ ExprPtr bind_variable(Binder& binder, std::span<const std::string> path, bool na
   const bool is_unchecked = type.typmod == bound::kCheckedOnUse;
   type = is_unchecked ? type.id : type;
   ExprPtr value;
-  if (use.constant) {
+  if (use.argument) {
+    value = use.argument;
+  } else if (use.constant) {
     value = make_expr(bound::Constant{use.constant->copy_to(binder.statement.arena)}, type);
   } else {
     std::vector<Type>& parameters = binder.statement.parameters;

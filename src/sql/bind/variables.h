@@ -8,6 +8,7 @@
 
 #include "catalog/shape.h"
 #include "sql/ast/procedural.h"
+#include "sql/bound/expr.h"
 #include "types/enum.h"
 
 namespace baton::sql {
@@ -22,6 +23,7 @@ class Variables {
     const types::RowShape* shape = nullptr;  // Of a record that has been given one.
     std::uint32_t parameter = 0;             // That stands for it.
     std::optional<types::Value> constant;    // Instead, in a statement that runs only once.
+    bound::ExprPtr argument;                 // Instead, in a body that is inlined.
   };
 
   virtual ~Variables() = default;
