@@ -248,6 +248,7 @@ bool BufferPool::defer(PageId page, Lsn position, std::string_view change) {
   add_change(position, change, list);
   return frames_.if_absent(page, [&] {
     evictor_.absent_space().set(page, 0);
+    filters().note_change(page, position, change);
     return store_.queue_if_kept(page, list);
   });
 }
@@ -270,6 +271,7 @@ void BufferPool::change_unread(PageId page, AbsentSpace::Reservation reservation
   add_change(position, change, list);
   store_.note_change(page, position);  // If it is found damaged, a peer's copy must have this.
   local_.hold_unsaved(page, std::move(list));
+  filters().note_own_insert(page, position, change);
   reservation.reset();
   ++tally_.unread_changes;
 }

@@ -105,6 +105,10 @@ class BufferPool {
   AbsentSpace::Reservation reserve_unread(PageId page, std::size_t bytes, Lsn saved);
   void change_unread(PageId page, AbsentSpace::Reservation reservation, Lsn position,
                      std::string_view change);
+  // What is known of the keys in leaves that are not in the pool.
+  KeyFilters& filters() const { return evictor_.filters(); }
+  // Counts a read that they have spared.
+  void note_spared_read() { ++tally_.spared_reads; }
   // For replay on a node with no peers, after a failed read. The list (changes.h) waits beside the
   // page, as with Holdings::keep_missed(). Returns false if the caller should read it again.
   bool pass_over_damaged(PageId page, std::string_view list);

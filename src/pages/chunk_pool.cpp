@@ -26,12 +26,21 @@ ChunkPool::ChunkPool(Frames* frames)
       slabs_(reinterpret_cast<Chunk**>(slab_memory_.data())) {}
 
 void ChunkPool::fit_to(std::uint64_t stored_pages) {
-  const std::size_t most = std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2);
+  const std::size_t most =
+      std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2) - left_to_filters_;
   const std::size_t unwanted = 2 * most - std::min(2 * most, stored_pages / kPackedPagesInBlock);
   const std::size_t least = std::min(most / 2, std::max({unwanted, most / 8, kSlabsOfSmallPool}));
   allowed_slabs_ =
       std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes, least, most);
   bytes_for_a_page_ = stored_pages == 0 ? 0 : allowed_slabs_ * kPageBytes / stored_pages;
+}
+
+std::size_t ChunkPool::leave_to_filters(std::size_t blocks) {
+  const std::size_t half = std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2);
+  left_to_filters_ = std::min(blocks, most_slabs_ / 2);
+  allowed_slabs_ = std::min(allowed_slabs_.load(), half - left_to_filters_);
+  const std::scoped_lock lock(lock_);
+  return half - std::min(half, borrowed_.size());
 }
 
 // Journals are written one after another, so together they may have more than the queues ever had.

@@ -46,6 +46,9 @@ class ChunkPool {
   // Sets the limit, between a sixteenth and a half of the pool. The more pages share the queues,
   // the more often each is written, and the less the cache is worth.
   void fit_to(std::uint64_t stored_pages);
+  // Leaves so many blocks of that half to filters (key_filters.h). Returns how many of the half it
+  // has not borrowed, which may be fewer: it gives none back while any chunk is in use.
+  std::size_t leave_to_filters(std::size_t blocks);
   // Each page's share of that limit, or zero if there were none.
   std::size_t bytes_for_a_page() const { return bytes_for_a_page_.load(std::memory_order_relaxed); }
   std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed) * sizeof(Chunk); }
@@ -70,6 +73,7 @@ class ChunkPool {
   alignas(kCacheLineBytes) Frames* const frames_;
   const std::size_t most_slabs_;
   std::atomic<std::size_t> allowed_slabs_;
+  std::atomic<std::size_t> left_to_filters_ = 0;
   std::atomic<std::size_t> bytes_for_a_page_ = 0;
   const io::Mapping slab_memory_;
   Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.

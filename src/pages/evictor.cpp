@@ -24,6 +24,8 @@ constexpr std::size_t kFramesInLargePool = 4096;
 // Whole inner nodes may take this share of the pool.
 constexpr std::size_t kInnerShareDivisor = 16;
 
+constexpr Duration kEagerPause = std::chrono::milliseconds(2);
+
 // More than the leaves of a thousand open transactions.
 constexpr std::size_t kMostNewcomers = 8192;
 
@@ -59,7 +61,7 @@ Visit visit(Frame& frame, const Newcomers& newcomers) {
 }  // namespace
 
 Evictor::Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& log,
-                 const io::Disk& disk, Tally& tally, Packing packing)
+                 const io::Disk& disk, Tally& tally, Packing packing, KeyFilters::Use filter_use)
     : frames_(frames),
       store_(store),
       log_(log),
@@ -67,6 +69,8 @@ Evictor::Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& 
       tally_(tally),
       forms_(frames, packing, disk, tally),
       offers_(chunks),
+      filters_(frames, chunks, filter_use),
+      is_eager_(filter_use == KeyFilters::Use::kAlways),
       reserve_(reserve_for(frames.capacity())),
       newcomers_(std::min(frames.capacity() / 8, kMostNewcomers)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
@@ -93,6 +97,9 @@ void Evictor::run(io::Doorbell& doorbell) {
     const bool is_done = free >= reserve_ || evict(batch, reserve_ - free) == 0;
     if (batch.refusals() != refusals) {
       std::this_thread::sleep_for(kPauseWithoutRoom);
+    } else if (is_done && is_eager_) {
+      evict_every_leaf(batch);
+      doorbell.wait_until(after(kEagerPause));
     } else if (is_done) {
       doorbell.wait_until(kNever);
     }
@@ -194,7 +201,7 @@ bool Evictor::admit(Frame& frame, PageId page) {
     frames_.give_back(frame);
     return false;
   }
-  absent_space_.set(page, 0);
+  doubt_summary(page);
   frame.set_lists_changes(frame.is_packed() || has_evicted() ||
                           frames_.used() > kFramesInLargePool);
   frame.note_queued(0);
@@ -217,6 +224,7 @@ bool Evictor::try_free(Frame& frame) {
         format != nullptr && format->room != nullptr && !is_version_page(frame.page())) {
       absent_space_.set(frame.page(), format->room(frame.data()));
     }
+    filters_.note_leaving(frame);
     frames_.remove(frame);
   }
   frame.unclaim();
@@ -263,14 +271,30 @@ bool Evictor::offer_to_merger(Frame& frame) {
   return true;
 }
 
-// Returns about how many blocks it freed, and not zero if it freed anything. It gives up two turns
-// after the last credit was spent, since those reach every page that is not in use.
-std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
-  constexpr std::size_t kParts = kMostFramesInBlock;  // Of a block.
+void Evictor::note_shortage() {
   if (!has_evicted()) {
     has_evicted_.store(true);
     forms_.note_shortage();
   }
+}
+
+void Evictor::evict_every_leaf(WriteBatch& batch) {
+  note_shortage();
+  for (std::size_t index = 0; index < frames_.used() && !batch.is_full(); ++index) {
+    if (Frame& frame = frames_[index]; !frame.is_latched() && frame.page() < kFirstVersionPage &&
+                                       !holds_inner_node(frame) && !try_free(frame) &&
+                                       batch.add(frame, limit()) == WriteBatch::Outcome::kClean) {
+      try_free(frame);
+    }
+  }
+  batch.write();
+}
+
+// Returns about how many blocks it freed, and not zero if it freed anything. It gives up two turns
+// after the last credit was spent, since those reach every page that is not in use.
+std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
+  constexpr std::size_t kParts = kMostFramesInBlock;  // Of a block.
+  note_shortage();
   std::size_t parts = 0;
   for (std::size_t blocks = 1; blocks > 0 && parts < wanted * kParts; parts += blocks * kParts) {
     blocks = frames_.close_holes(frames_.free_count() == 0 ? 0 : slack_in(reserve_));

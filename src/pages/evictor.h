@@ -17,6 +17,7 @@
 #include "pages/absent_space.h"
 #include "pages/forms.h"
 #include "pages/frames.h"
+#include "pages/key_filters.h"
 #include "pages/merge_offers.h"
 #include "pages/newcomers.h"
 #include "pages/page_store.h"
@@ -28,7 +29,7 @@ namespace baton::pages {
 class Evictor {
  public:
   Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& log, const io::Disk& disk,
-          Tally& tally, Packing packing);
+          Tally& tally, Packing packing, KeyFilters::Use filter_use);
   ~Evictor();
 
   Forms& forms() { return forms_; }
@@ -63,6 +64,12 @@ class Evictor {
   bool has_spilled() const { return spilled_.load(); }
   bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
   AbsentSpace& absent_space() const { return absent_space_; }
+  KeyFilters& filters() const { return filters_; }
+  // Stops trusting what was noted of the page as it left. Call it before the page can change.
+  void doubt_summary(PageId page) {
+    absent_space_.set(page, 0);
+    filters_.doubt(page);
+  }
 
  private:
   struct Sweeper {
@@ -78,7 +85,9 @@ class Evictor {
   bool counts_too_many_inner_nodes();
   bool offer_to_merger(Frame& frame);
   Lsn limit() const { return spilled_.load() ? kAnyPosition : log_.saved(); }
+  void note_shortage();
   std::size_t evict(WriteBatch& batch, std::size_t wanted);
+  void evict_every_leaf(WriteBatch& batch);
 
   Frames& frames_;
   PageStore& store_;
@@ -88,6 +97,8 @@ class Evictor {
   Forms forms_;
   MergeOffers offers_;
   mutable AbsentSpace absent_space_;
+  mutable KeyFilters filters_;
+  const bool is_eager_;        // See StorageOptions.
   const std::size_t reserve_;  // Free frames to keep.
   Newcomers newcomers_;
   std::atomic<bool> has_evicted_ = false;

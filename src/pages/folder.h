@@ -39,6 +39,9 @@ struct StorageOptions {
   log::OnDamage on_damage;
   const PageFormat* format = nullptr;  // Without one, no page is packed and no change is queued.
   Packing packing = Packing::kWhenShort;
+  // For tests: leaves are evicted as soon as they can be, and each gets a filter (key_filters.h).
+  // Off, since nearly every use of a leaf then reads it (journal/key-filters.md).
+  bool evicts_eagerly = false;
   Keeping keeping = Keeping::kEverything;
   // Only a node that keeps no pages may do without. Its folder then has just the place where its
   // log began, and it takes no checkpoints.

@@ -1,11 +1,15 @@
 // What the layer above knows of its pages' insides. No function waits, or uses the pool.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+
+#include "base/ids.h"
 
 namespace baton::pages {
 
@@ -31,6 +35,12 @@ using OnlyKey = std::optional<std::string_view>;
 
 inline constexpr std::size_t kMostOverlayBytes = 8 << 10;
 inline constexpr std::size_t kMostRepackedBytes = 15 << 10;
+
+// What a change does to the keys of a leaf.
+struct KeyEffect {
+  bool is_known = false;
+  std::optional<std::string_view> added;  // In the change.
+};
 
 struct PageFormat {
   // Returns how many bytes it wrote, or zero if it has no form for this page that fits.
@@ -66,6 +76,13 @@ struct PageFormat {
   bool (*is_inner)(const char* page) = nullptr;
   // The bytes that changes may add to a page or an overlay's page while it is not in the pool.
   std::size_t (*room)(const char* page) = nullptr;
+
+  // These three are for filters (key_filters.h). Zero unless the page or overlay is a leaf's.
+  TreeId (*tree_of_leaf)(PageId id, const char* page) = nullptr;
+  // Gives the key of each entry in a leaf, which is whole if there are no packed bytes.
+  void (*list_keys)(std::string_view packed, const char* page,
+                    absl::FunctionRef<void(std::string_view)> visit) = nullptr;
+  KeyEffect (*effect_on_keys)(std::string_view change) = nullptr;
 
   // A part is an overlay with no packed bytes, which has all that the page has for some keys.
   // Whether it can answer for the key, and take any change to it. It may be changing.

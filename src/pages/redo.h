@@ -56,10 +56,11 @@ class Redo {
         if (holdings.is_lost(page)) [[unlikely]] {
           holdings.make_room_to_miss(page, list().size());
         }
-        std::optional<WriteGuard> guard = pool_.write_if_kept(page, form);
-        if (guard || pool_.borrower_.skip(page, record_, Borrower::Part::kChange, list, held_))
-            [[likely]] {
+        if (std::optional<WriteGuard> guard = pool_.write_if_kept(page, form)) [[likely]] {
           return guard;
+        }
+        if (pool_.borrower_.skip(page, record_, Borrower::Part::kChange, list, held_)) {
+          return pass_over(page);
         }
       } catch (const SqlError& error) {
         if (!log::is_damage(error)) {
@@ -67,7 +68,7 @@ class Redo {
         }
         holdings.make_room_to_miss(page, list().size());
         if (pool_.pass_over_damaged(page, list())) {
-          return std::nullopt;
+          return pass_over(page);
         }
       }
     }
@@ -93,7 +94,7 @@ class Redo {
     if (!pool_.holdings().wants_fresh(page) &&
         pool_.borrower_.skip(
             page, record_, Borrower::Part::kFresh, [] { return std::string(); }, held_)) {
-      return std::nullopt;
+      return pass_over(page);
     }
     if (!pool_.holdings().keeps_log() && is_version_page(page)) {
       pool_.borrower_.drop_older_versions(page);
@@ -111,6 +112,11 @@ class Redo {
     if (!pool_.holdings().keeps_log()) {
       unnoticed_.emplace_back(&frame.usage(), frame.usage().uses());
     }
+  }
+  // The page changes without passing through the pool.
+  std::nullopt_t pass_over(PageId page) {
+    pool_.evictor_.doubt_summary(page);
+    return std::nullopt;
   }
 
   BufferPool& pool_;

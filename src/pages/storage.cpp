@@ -35,6 +35,14 @@ Packing packing_of(const StorageOptions& options) {
   return only_lends && options.packing == Packing::kWhenShort ? Packing::kOnLoad : options.packing;
 }
 
+// A node that borrows leaves takes only parts of them, and cannot insert into one unread.
+KeyFilters::Use filter_use_of(const StorageOptions& options) {
+  using enum KeyFilters::Use;
+  return options.keeping != Keeping::kEverything ? kNever
+         : options.evicts_eagerly                ? kAlways
+                                                 : kWhenEarned;
+}
+
 std::size_t count_frames(const Folder& folder) {
   std::size_t for_maps = 0;
   if (folder.disk().exists(folder.pages_dir())) {
@@ -63,7 +71,8 @@ Storage::Storage(const StorageOptions& options)
       local_(folder_, chunks_, tally_),
       store_(folder_, local_),
       log_(folder_.log_options(), std::max(store_.last_checkpoint().redo, kept_.saved)),
-      evictor_(frames_, store_, chunks_, log_, *options.disk, tally_, packing_of(options)),
+      evictor_(frames_, store_, chunks_, log_, *options.disk, tally_, packing_of(options),
+               filter_use_of(options)),
       room_(options, frames_, evictor_, chunks_, log_, tally_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),

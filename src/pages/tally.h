@@ -45,6 +45,7 @@ struct Tally {
             {"pages_merged", merges},
             {"pages_passed", pages_passed},
             {"unread_inserts", unread_changes},
+            {"page_reads_spared", spared_reads},
             {"pages_packed", pages_packed},
             {"pages_unpacked", pages_unpacked},
             {"change_bytes_queued", bytes_queued}};
@@ -53,6 +54,7 @@ struct Tally {
   Count hits = 0;
   Count misses = 0;
   Count unread_changes = 0;
+  Count spared_reads = 0;  // By filters.
   Count pages_passed = 0;  // Among misses: read for a scan, and not cached.
   Count read_twice = 0;    // Another task had brought them in by the end of their read.
   Count bytes_read = 0;

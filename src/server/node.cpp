@@ -301,7 +301,8 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
                   .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
                   .remembers_hot_pages = true,
                   .disk = &disk,
-                  .packing = always_packs ? pages::Packing::kAlways : pages::Packing::kWhenShort},
+                  .packing = always_packs ? pages::Packing::kAlways : pages::Packing::kWhenShort,
+                  .evicts_eagerly = ::secure_getenv("BATON_DEBUG_EVICTION") != nullptr},
       .retention_bytes = config.retention_bytes,
       .slot_log_bytes = config.slot_retention_bytes,
       .history = history_of(config)};

@@ -9,6 +9,7 @@
 
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "tree/absent_leaf.h"
 #include "tree/packed_node.h"
 #include "tree/row_loans.h"
 
@@ -102,9 +103,14 @@ pages::OnlyKey only_key(bool is_leaf, Scope scope, std::string_view key) {
   return is_leaf && scope == Scope::kEntry ? pages::OnlyKey(key) : std::nullopt;
 }
 
-// The form is for leaves and their parents.
+constexpr auto kNeverAnswered = [](PageId, const pages::ReadGuard&) { return false; };
+
+// The form is for leaves and their parents. `is_answered` is shown the leaf that is about to be
+// read, and its parent. If it says yes, this gives none.
+template <typename IsAnswered = decltype(kNeverAnswered)>
 std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& target, int level,
-                                    pages::Form low_form, Scope scope = Scope::kLeaf) {
+                                    pages::Form low_form, Scope scope = Scope::kLeaf,
+                                    const IsAnswered& is_answered = kNeverAnswered) {
   Path path{forest.pool.read(root_of(tree))};
   while (true) {
     const Step step = look(path.node, target, level);
@@ -116,6 +122,9 @@ std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& t
         return path;
       }
       schedule_point("descent.before_child");
+      if (step.level == 1 && is_answered(step.child, path.node)) {
+        return std::nullopt;
+      }
       const pages::Form form = step.level <= 2 ? low_form : pages::Form::kWhole;
       path = {forest.pool.read(step.child, form, only_key(step.level == 1, scope, target.key)),
               path.node, step.slot};
@@ -227,12 +236,16 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
       }
     });
     absl::InlinedVector<pages::Sought, kLookupsInFlight> absent;
+    absl::InlinedVector<bool, kLookupsInFlight> was_absent(keys.size());
     for_each_search([&](std::size_t i) {
       if (const char* child = forest.pool.address_if_cached(children[i])) {
         NodeView(child).prefetch_slot(0);
-      } else if (level == 0 && loans != nullptr && loans->add(i, children[i], keys[i])) {
+      } else if (level == 0 &&
+                 ((loans != nullptr && loans->add(i, children[i], keys[i])) ||
+                  (scope == Scope::kEntry && can_answer(forest, children[i], keys[i])))) {
         leaves[i].reset();
       } else {
+        was_absent[i] = level == 0 && scope == Scope::kEntry;
         absent.push_back({children[i], only_key(level == 0, scope, keys[i])});
       }
     });
@@ -245,6 +258,9 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
           forest.pool.read(children[i], level <= 1 ? pages::Form::kBest : pages::Form::kWhole,
                            only_key(level == 0, scope, keys[i]));
       prefetch_packed(child);
+      if (was_absent[i]) {
+        note_read_for_key(forest, tree, child, keys[i]);
+      }
       leaves[i] = leaves[i]->valid() ? std::optional(child) : std::nullopt;
     });
     for_each_node([](NodeView node, auto) { node.prefetch_slot(std::max(node.count() - 1, 0)); });
@@ -258,13 +274,25 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
 
 bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
                 std::string& value) {
-  while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key}, Scope::kEntry)) {
+  std::optional<bool> answer;
+  bool was_absent = false;
+  const auto is_answered = [&](PageId leaf, const pages::ReadGuard& parent) {
+    was_absent = may_have_filters(forest) && !forest.pool.is_cached(leaf);
+    answer =
+        was_absent ? read_without_leaf(forest, {leaf, parent}, key, stamp, value) : std::nullopt;
+    return answer.has_value();
+  };
+  while (const std::optional<Path> path = descend_in_form(
+             forest, tree, {key}, 0, pages::Form::kBest, Scope::kEntry, is_answered)) {
     const Lookup result = copy_entry(path->node, key, stamp, value);
+    if (result == Lookup::kAbsent && was_absent) {
+      forest.pool.filters().credit(tree);
+    }
     if (result != Lookup::kLeafChanged) {
       return result == Lookup::kFound;
     }
   }
-  return false;
+  return answer.value_or(false);
 }
 
 std::optional<Path> copy_leaf(Forest& forest, TreeId tree, const Target& target, PageBuffer& copy,

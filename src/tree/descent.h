@@ -57,12 +57,14 @@ inline constexpr std::size_t kLookupsInFlight = 64;
 
 // Finds each key's leaf and brings the entry towards the CPU, a step for all keys at a time so that
 // their cache misses and disk reads overlap. A leaf that it would have had to try again for is left
-// as none, and so is one whose entry `loans` has asked for. The others may be packed.
+// as none, and so is one whose entry `loans` has asked for, or with Scope::kEntry one that its
+// filter can answer for. The others may be packed.
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
                  std::span<std::optional<pages::ReadGuard>> leaves, Scope scope = Scope::kLeaf,
                  RowLoans* loans = nullptr);
 
-// Copies the key's newest version. A freed tree has no entries.
+// Copies the key's newest version. A freed tree has no entries. A leaf that is not in the pool is
+// read only if its filter cannot answer (absent_leaf.h).
 bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
                 std::string& value);
 

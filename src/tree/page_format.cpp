@@ -1,5 +1,7 @@
 #include "tree/page_format.h"
 
+#include <memory>
+
 #include "base/check.h"
 #include "tree/leaf_change.h"
 #include "tree/leaf_part.h"
@@ -92,6 +94,37 @@ bool is_inner(const char* page) { return !NodeView(page).is_leaf(); }
 
 std::size_t free_bytes_of(const char* page) { return NodeView(page).free_bytes(); }
 
+TreeId tree_of_leaf(PageId id, const char* page) {
+  const NodeView node(page);
+  return !pages::is_version_page(id) && !is_map(id) && node.is_leaf() ? node.tree() : TreeId{};
+}
+
+void list_keys(std::string_view packed, const char* page,
+               absl::FunctionRef<void(std::string_view)> visit) {
+  if (!packed.empty()) {
+    thread_local const auto whole = std::make_unique_for_overwrite<PageBuffer>();
+    expand(packed, page, whole->bytes);
+    page = whole->bytes;
+  }
+  const NodeView leaf(page);
+  for (int slot = 0; slot < leaf.count(); ++slot) {
+    visit(leaf.key(slot));
+  }
+}
+
+pages::KeyEffect effect_on_keys(std::string_view change) {
+  switch (ByteReader(change).fixed<ChangeKind>()) {
+    case ChangeKind::kInsert:
+      return {.is_known = true, .added = LeafChange::decode(change).key};
+    case ChangeKind::kUpdate:
+    case ChangeKind::kUpdateKeepingBase:
+    case ChangeKind::kUpdateMakingBase:
+      return {.is_known = true};
+    default:
+      return {};
+  }
+}
+
 void apply(std::string_view change, char* page) {
   ByteReader from(change);
   if (const auto kind = from.fixed<ChangeKind>(); kind == ChangeKind::kEdits) {
@@ -121,6 +154,9 @@ const pages::PageFormat& page_format() {
                                              .spell_out = spell_out,
                                              .is_inner = is_inner,
                                              .room = free_bytes_of,
+                                             .tree_of_leaf = tree_of_leaf,
+                                             .list_keys = list_keys,
+                                             .effect_on_keys = effect_on_keys,
                                              .part_serves = part_serves,
                                              .complete = complete_part};
   return kFormat;

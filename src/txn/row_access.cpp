@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "tree/absent_leaf.h"
 #include "tree/unread_leaf.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
@@ -387,14 +388,17 @@ void RowAccess::write(std::uint8_t flags, std::string_view value) {
   }
 }
 
-bool RowAccess::try_insert_unread(std::string_view value) {
+bool RowAccess::try_insert_unread(std::string_view value, Key key) {
   check_sizes(row_.key, value.size());
   auto leaf = SeenStoredTree(view_.of(row_.tree)).copy([&](tree::Forest& forest, TreeId id) {
-    return tree::UnreadLeaf::find(forest, id, {row_.key, value});
+    return key == Key::kUnused
+               ? tree::UnreadLeaf::find(forest, id, {row_.key, value})
+               : tree::UnreadLeaf::find_if_lacking(forest, id, {row_.key, value}, needs_read_);
   });
   if (!leaf) {
     return false;
   }
+  transaction_.found_key_unused_ |= key == Key::kUnknown;
   std::move(*leaf).insert(begin_write(0), transaction_.writes_,
                           [&](auto shelf, tree::VersionAddress address) {
                             transaction_.note_version(row_.tree, shelf, address);
@@ -402,7 +406,15 @@ bool RowAccess::try_insert_unread(std::string_view value) {
   return true;
 }
 
+bool RowAccess::insert_unused(std::string_view value) {
+  return try_insert_unread(value, Key::kUnused) || insert_in_leaf(value);
+}
+
 bool RowAccess::insert(std::string_view value) {
+  return try_insert_unread(value, Key::kUnknown) || insert_in_leaf(value);
+}
+
+bool RowAccess::insert_in_leaf(std::string_view value) {
   latch(value.size());
   // An absent key has no lock, and a committed row is a duplicate whoever has locked it.
   outwait_writers(value.size());
@@ -410,6 +422,9 @@ bool RowAccess::insert(std::string_view value) {
 }
 
 std::optional<bool> RowAccess::try_insert(std::string_view value, std::string& unfinished) {
+  if (try_insert_unread(value, Key::kUnknown)) {
+    return true;
+  }
   latch(value.size());
   if (!has_open_writer()) {
     return insert_now(value);
@@ -422,6 +437,9 @@ bool RowAccess::insert_now(std::string_view value) {
   transaction_.found_key_unused_ = !entry_->exists();
   if (!entry_->exists()) {
     write(0, value);
+    if (needs_read_) {
+      core_.forest.pool.filters().credit(row_.tree);
+    }
     return true;
   }
   const Stamp stamp = entry_->stamp();
@@ -438,7 +456,7 @@ bool RowAccess::insert_now(std::string_view value) {
       throw concurrent_change("reuse of a key");  // The view would have to show two rows under it.
     }
     is_absent_from_view_ = true;
-    return insert(value);
+    return insert_in_leaf(value);
   }
   write(Stamp::kReborn, value);
   return true;
@@ -446,7 +464,7 @@ bool RowAccess::insert_now(std::string_view value) {
 
 std::size_t RowAccess::insert_run(std::span<const Entry> rising) {
   const std::size_t count = insert_absent(rising);
-  return count == 0 && insert(rising.front().value) ? 1 : count;
+  return count == 0 && insert_in_leaf(rising.front().value) ? 1 : count;
 }
 
 std::size_t RowAccess::insert_absent(std::span<const Entry> rising) {
@@ -488,7 +506,23 @@ Outcome RowAccess::erase(std::optional<std::string_view> moved_to, Basis basis,
   return outcome;
 }
 
+// A foreign key's check often comes for the row that its transaction has just inserted.
+bool RowAccess::is_own_unread_insert(Basis basis, std::string& value) const {
+  Stamp stamp;
+  const auto read = [&](tree::Forest& forest, TreeId id) {
+    const auto found = tree::find_absent_leaf(forest, id, row_.key);
+    return found && tree::read_without_leaf(forest, *found, row_.key, stamp, value).value_or(false);
+  };
+  return transaction_.id() != TxnId{} && core_.forest.pool.filters().serves(row_.tree) &&
+         SeenStoredTree(view_.of(row_.tree)).copy(read) && view_.is_own(stamp) &&
+         (basis == Basis::kNewest || view_.sees(stamp));
+}
+
 Outcome RowAccess::lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest) {
+  if (std::string value; is_own_unread_insert(basis, value)) {
+    newest = std::move(value);
+    return Outcome::kDone;
+  }
   const Outcome acquired = acquire(mode, Hold::kExplicitly, policy, basis, std::nullopt, newest);
   if (acquired != Outcome::kDone) {
     return acquired;

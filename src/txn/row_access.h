@@ -28,7 +28,7 @@ class RowAccess {
 
   bool insert(std::string_view value);
   std::optional<bool> try_insert(std::string_view value, std::string& unfinished);
-  bool insert_unused(std::string_view value) { return try_insert_unread(value) || insert(value); }
+  bool insert_unused(std::string_view value);
   std::size_t insert_run(std::span<const Entry> rising);
   // The same, but it gives zero at once if the first key has an entry of any kind.
   std::size_t insert_absent(std::span<const Entry> rising);
@@ -58,7 +58,13 @@ class RowAccess {
   // Under the latch. Returns with it too, once no other open writer's stamp is on the entry.
   void outwait_writers(std::optional<std::size_t> value_bytes);
   // Returns false, having changed nothing, if the leaf must be read.
-  bool try_insert_unread(std::string_view value);
+  enum class Key : bool { kUnused, kUnknown };
+  bool try_insert_unread(std::string_view value, Key key);
+  // Whether the entry is this transaction's own insert into a leaf that is still unread, and so
+  // locked in every mode. Then it sets `value`.
+  bool is_own_unread_insert(Basis basis, std::string& value) const;
+  // Reads the leaf if need be, and waits for the key's open writer.
+  bool insert_in_leaf(std::string_view value);
   // Under the latch, with no such stamp there.
   bool insert_now(std::string_view value);
   // Under the latch. As Participants::enter_row_lock(), for the entry's stamp.
@@ -96,6 +102,7 @@ class RowAccess {
   bool is_acquired_ = false;
   bool had_turn_ = false;
   bool is_absent_from_view_ = false;
+  bool needs_read_ = false;  // An insert's leaf was not in the pool.
   std::optional<tree::LatchedEntry> entry_;
 };
 

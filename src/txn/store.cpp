@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "io/traffic.h"
 #include "runtime/thread.h"
+#include "tree/absent_leaf.h"
 #include "tree/descent.h"
 #include "tree/page_format.h"
 #include "tree/page_map.h"
@@ -241,16 +242,25 @@ std::size_t Store::fetch_leaves(std::span<const KeyInTree> keys) {
   constexpr std::size_t kUsualEntryOverhead = 48;  // With the row's key.
   pages::BufferPool& pool = core_->forest.pool;
   absl::InlinedVector<pages::Sought, 8> absent;
-  for (const auto& [tree, key, is_unused] : keys) {
+  absl::InlinedVector<const KeyInTree*, 8> sought;
+  for (const KeyInTree& each : keys) {
+    const auto& [tree, key, is_unused] = each;
     if (const auto leaf = tree::guess_leaf(core_->forest, tree, key);
         leaf && !pool.is_cached(*leaf) &&
-        (!is_unused || pool.room_if_absent(*leaf) < key.size() + kUsualEntryOverhead)) {
+        (pool.room_if_absent(*leaf) < key.size() + kUsualEntryOverhead ||
+         !(is_unused || tree::can_answer(core_->forest, *leaf, key)))) {
       absent.push_back({*leaf, key});
+      sought.push_back(&each);
     }
   }
   pool.fetch_for_keys(absent);
-  for (const auto& [leaf, key] : absent) {
-    pool.read(leaf, pages::Form::kAny, key);  // One that is borrowed has only been asked for.
+  for (std::size_t i = 0; i < absent.size(); ++i) {
+    // One that is borrowed has only been asked for.
+    const auto& [tree, key, is_unused] = *sought[i];
+    const pages::ReadGuard leaf = pool.read(absent[i].page, pages::Form::kAny, key);
+    if (!is_unused && !key.ends_with('\xFF')) {  // That stands for parts which are not known.
+      tree::note_read_for_key(core_->forest, tree, leaf, key);
+    }
   }
   return absent.size();
 }
@@ -359,6 +369,7 @@ std::map<std::string_view, std::uint64_t> Store::counters() const {
   counters.merge(io::traffic_by_name());
   counters.insert({{"structure_changes", forest.structure_changes},
                    {"descent_restarts", forest.descent_restarts},
+                   {"key_filter_bytes", forest.pool.filters().bytes()},
                    {"row_cache_hits", forest.rows.hits},
                    {"chunks_made", forest.stripes.columns_made},
                    {"stripes_read", forest.stripes.stripes_read},

@@ -12,6 +12,7 @@ from comparison import compare
 from driver.cluster import Session
 from oracle import postgres_session
 from outcomes import Statement
+from scattered_keys import scattered_keys
 from workloads import ON_MANY_LEAVES, WORKLOADS, Workload
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("BATON_SEEDS", "1-10").split("-"))
@@ -58,6 +59,14 @@ def test_agrees_on_packed_leaves_and_chunks(workload: str, postgres: Session,
     counters = dict(node.rows("SELECT name, value FROM baton_counters"))
     assert counters["pages_packed"] > 0
     assert counters["stripes_read"] > 0 or workload != "reports"
+
+
+def test_agrees_where_filters_answer_for_leaves(postgres: Session, start_cluster: Any,
+                                                monkeypatch: Any) -> None:
+    monkeypatch.setenv("BATON_DEBUG_EVICTION", "1")
+    node = start_cluster(replicas=0)
+    assert_agrees(Workload(scattered_keys, rounds=2, row_counts=(0,)), LAST_SEED, postgres, node)
+    assert dict(node.rows("SELECT name, value FROM baton_counters"))["page_reads_spared"] > 0
 
 
 @pytest.mark.parametrize("workload", WORKLOADS)

@@ -103,6 +103,17 @@ def test_a_ledger_of_triggers_and_partitions_holds_through_faults(build, tmp_pat
         assert counts[wanted] > 0, wanted
 
 
+def test_keys_are_paid_once_though_no_leaf_stays_in_memory(build, tmp_path, monkeypatch):
+    monkeypatch.setenv("BATON_DEBUG_EVICTION", "1")
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=14", "--once", "--postings",
+        "--faults=kill_primary,switchover,lose_unsaved_tail", "--memory=32MB", f"--nodes={NODES}",
+        f"--port={free_ports(ports_needed(NODES))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["keys paid", "keys found paid", "reads spared by filters"]:
+        assert counts[wanted] > 0, wanted
+
+
 def test_past_moments_are_exact_through_faults(build, tmp_path):
     out = tmp_path / "history"
     run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=13", "--once", "--history",

@@ -27,6 +27,7 @@ struct Shape {
   std::size_t memory_bytes = 6 << 20;
   bool cuts_power = false;
   bool starts_generations = false;  // For each reader, as for a snapshot that is kept.
+  bool evicts_eagerly = false;
 };
 
 std::string differences(const Rows& got, const Rows& expected) {
@@ -58,6 +59,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
   void SetUp() override {
     options_.storage.memory_bytes = GetParam().memory_bytes;
     options_.storage.packing = GetParam().packing;
+    options_.storage.evicts_eagerly = GetParam().evicts_eagerly;
     options_.old_snapshot_transactions = GetParam().old_snapshot_transactions;
     if (GetParam().cuts_power) {
       options_.storage.log_segment_bytes = 2 << 20;
@@ -373,6 +375,18 @@ INSTANTIATE_TEST_SUITE_P(Generations, ModelTest,
                          testing::Values(with_generations({15, 900, 400, 100, 0, true}),
                                          with_generations({16, 900, 1500, 150, 3, true}),
                                          with_generations({17, 1900, 60, 60, 0})),
+                         [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
+
+Shape with_filters(Shape shape) {
+  shape.evicts_eagerly = true;
+  return shape;
+}
+
+INSTANTIATE_TEST_SUITE_P(Filters, ModelTest,
+                         testing::Values(with_filters({18, 300, 60, 5000}),
+                                         with_filters({19, 0, 400, 9000, 3, true}),
+                                         with_filters({20, 300, 60, 3000, 3, true,
+                                                       pages::Packing::kAlways, 6 << 20, true})),
                          [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
 
 // The same histories with leaves in each form, in a pool that they overflow.

@@ -420,6 +420,7 @@ def tally(history: History) -> Counter[str]:
     for _, granted in steady_peeks(history.operations):
         counts["peeks with a grant" if granted else "peeks after a revocation"] += 1
     counts["bytes queued beside cold pages"] = sum(final.queued_bytes for final in history.finals)
+    counts["reads spared by filters"] = sum(final.spared_reads for final in history.finals)
     counts["tables compared"] = sum(len(final.tables) for final in history.finals[1:])
     if history.finals:
         kept = {txn for _, _, txn, _ in history.finals[0].entries}

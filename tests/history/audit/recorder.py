@@ -209,6 +209,7 @@ def read_final(host: str, node: int, lsn: str, token: str) -> Final:
                       [int(total) for total in session.row(statements.BOOKS)],
                       int(session.row(statements.QUEUED_BYTES)[0]))
         final.marks = [[int(value) for value in row] for row in session.ask(cells.MARKS)[0].rows]
+        final.spared_reads = int(session.row(statements.SPARED_READS)[0])
         if session.row("SELECT to_regclass('till.payments') IS NULL") == ["f"]:
             final.paid_keys = [int(key) for key, in session.ask(payments.PAID_KEYS)[0].rows]
         session.ask("COMMIT")

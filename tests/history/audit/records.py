@@ -102,6 +102,7 @@ class Final:
     tables: dict[str, str] = field(default_factory=dict)  # A digest of all the rows of each.
     paid_keys: list[int] = field(default_factory=list)
     marks: list[list[int]] = field(default_factory=list)  # Cell, count and transaction.
+    spared_reads: int = 0  # By filters, since it last started.
 
 
 @dataclass

@@ -95,6 +95,7 @@ TABLES = """SELECT oid::regclass FROM pg_class
 MUCH_LOG = [*["BEGIN", "UPDATE audit_ballast SET n = n + 1", "ROLLBACK"] * 6,
             "UPDATE audit_ballast SET n = n + 1 WHERE id % 100 = 0"]
 QUEUED_BYTES = "SELECT value FROM baton_counters WHERE name = 'change_bytes_queued'"
+SPARED_READS = "SELECT coalesce(sum(value), 0) FROM baton_counters WHERE name = 'page_reads_spared'"
 OWN_ID = "SELECT pg_current_xact_id() AS xid"
 COPY_QUEUE = "COPY audit_queue FROM STDIN"
 NEXT_SERIAL = "SELECT nextval('audit_serial') AS serial"
