@@ -23,7 +23,10 @@ std::optional<txn::Entry> IndexEntries::entry_of(std::span<const types::Value> r
   if (predicate_ && !predicate_->evaluate(row, arena).is_true()) {
     return std::nullopt;
   }
-  const txn::Entry entry = builder_.build(parts_of(row, arena), row_key, buffer);
+  txn::Entry entry = builder_.build(parts_of(row, arena), row_key, buffer);
+  if (index_.stores_included) [[unlikely]] {
+    entry = add_included(index_, row, entry, buffer);
+  }
   return txn::Entry{by_words(entry.key), by_words(entry.value)};
 }
 

@@ -88,6 +88,33 @@ std::string_view row_key_of(const Index& index, const txn::Entry& entry) {
   return entry.key.substr(entry.key.size() - ByteReader(entry.value).varint());
 }
 
+std::string_view included_in(const txn::Entry& entry) {
+  ByteReader value(entry.value);
+  value.varint();
+  return value.rest();
+}
+
+txn::Entry add_included(const Index& index, std::span<const types::Value> row,
+                        const txn::Entry& entry, std::string& buffer) {
+  // Longer ones would leave a leaf only a few entries. Stored data depends on this.
+  constexpr std::size_t kMostIncludedBytes = 2000;
+  const std::size_t key_bytes = entry.key.size();
+  const std::size_t plain_bytes = buffer.size();
+  for (const ColumnPosition column : index.included) {
+    const types::Value value = row[column];
+    const bool is_long = value.has_bytes() && value.as_bytes().size() > kMostIncludedBytes;
+    if (!is_long) {
+      types::pack_value(value, buffer);
+    }
+    if (is_long || buffer.size() > plain_bytes + kMostIncludedBytes) {
+      buffer.resize(plain_bytes);
+      break;
+    }
+  }
+  const std::string_view both = buffer;
+  return {both.substr(0, key_bytes), both.substr(key_bytes)};
+}
+
 IndexEntryBuilder::IndexEntryBuilder(const Table& table, const Index& index)
     : index_(index),
       is_unique_(index.is_declared_unique()),

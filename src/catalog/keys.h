@@ -3,7 +3,8 @@
 //   table              key: primary key or row number    value: the row
 //   unique index       key: parts                        value: the row's key
 //     distinct NULL    key: parts, then the row's key    value: the row's key
-//   other index        key: parts, then the row's key    value: the length of the row's key
+//   other index        key: parts, then the row's key    value: the length of the row's key,
+//                                                      and any INCLUDE values, unless they are long
 //   inverted index     key: a token, then the row's key  value: the same
 //
 // Parts that end with the primary key's columns are not followed by the row's key again.
@@ -49,6 +50,13 @@ class RangeBuilder {
 
 // The key of the row that a secondary index's entry stands for. It points into the entry.
 std::string_view row_key_of(const Index& index, const txn::Entry& entry);
+
+// The values of the INCLUDE columns, each as types::pack_value() wrote it. Empty if the entry lacks
+// them, and they must be read from the table. The index must store them.
+std::string_view included_in(const txn::Entry& entry);
+// Adds those of the row to the entry that was last built in `buffer`, unless they are too long.
+txn::Entry add_included(const Index& index, std::span<const types::Value> row,
+                        const txn::Entry& entry, std::string& buffer);
 
 // Makes entries for one secondary index.
 class IndexEntryBuilder {

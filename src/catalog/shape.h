@@ -128,7 +128,7 @@ struct Index {
   std::string name;
   TreeId tree{};  // The primary key's is the table's own, and its entries are the rows.
   std::vector<IndexPart> parts;
-  std::vector<ColumnPosition> included;  // INCLUDE columns, which are recorded but not stored.
+  std::vector<ColumnPosition> included;  // INCLUDE columns.
   bool unique = false;  // At all times, so not for a deferrable key (deferrable_key.h).
   bool nulls_distinct = true;
   IndexConstraint constraint = IndexConstraint::kNone;
@@ -149,6 +149,9 @@ struct Index {
   bool excludes_overlaps = false;  // In a kExclusion, the last part has && in place of =.
   // Release 0.5.0 has built it, whatever the table's format says. Only that release stores this.
   bool has_corrected_keys = false;
+  // Its entries hold the INCLUDE columns (keys.h), which are then among `uses`. Never if it is
+  // unique, or was built before cluster version 6.
+  bool stores_included = false;
 
   // It has an entry for each token of a row (keys.h), and gives no order.
   bool is_inverted() const { return !parts.empty() && parts[0].tokens != types::TokenKind::kNone; }

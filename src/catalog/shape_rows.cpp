@@ -153,6 +153,9 @@ void for_each_place(auto& table, auto visit) {
   std::ranges::for_each(table.columns, visit, &Column::stored_first);
 }
 
+// And after this one, whether each index stores its INCLUDE columns, if any does.
+constexpr std::uint64_t kStoredIncludedTag = kColumnPlacesTag + 1;
+
 template <typename T>
 concept Number = std::integral<T> || std::is_enum_v<T>;
 template <typename T>
@@ -232,6 +235,12 @@ std::string encode_table(Table table, std::uint32_t newest_format) {
   if (places.find_first_not_of('\0') != std::string::npos) {
     ByteWriter(marks).varint(kColumnPlacesTag).bytes(places);
   }
+  if (std::ranges::any_of(table.indexes, &Index::stores_included)) {
+    ByteWriter(marks).varint(kStoredIncludedTag);
+    for (const Index& index : table.indexes) {
+      ByteWriter(marks).varint(index.stores_included);
+    }
+  }
   const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
   const std::uint32_t format = std::clamp(table.format, kLeastShapeFormat, newest_format);
   return encode(ShapeKind::kTable, std::move(table), format) + (is_marked ? marks : "");
@@ -266,6 +275,8 @@ void read_after_marks(ShapeReader& in, Table& table) {
       index.fault = in.varint<IndexFault>();
     } else if (number == kColumnPlacesTag) {
       for_each_place(table, [&](auto& place) { get(in, place); });
+    } else if (number == kStoredIncludedTag) {
+      std::ranges::for_each(table.indexes, [&](Index& index) { get(in, index.stores_included); });
     } else {
       return;
     }

@@ -31,9 +31,10 @@ bool UnfinishedIndex::put(const txn::Entry& entry) {
   return true;
 }
 
-// In a unique index the key may be another row's.
+// In a unique index the key may be another row's. In any other, the entry may have older INCLUDE
+// values.
 void UnfinishedIndex::remove(const txn::Entry& entry) {
-  if (lock(entry.key) && found_ == entry.value) {
+  if (lock(entry.key) && (found_ == entry.value || !entries_.index().is_declared_unique())) {
     erase(entry.key);
   }
 }
@@ -62,12 +63,13 @@ bool UnfinishedIndex::is_stale(const txn::Entry& entry) {
     std::vector<types::Value> row(table_.columns.size());
     RowReader(table_, index.uses).read_row({row_key, stored}, newest, arena, row);
     std::string buffer;
-    absl::flat_hash_set<std::string> keys;
+    absl::flat_hash_map<std::string, std::string> all;
     entries_.for_each_entry(row, row_key, arena, buffer,
-                            [&](const txn::Entry& right) { keys.insert(std::string(right.key)); });
-    judged_ = JudgedRow{std::string(row_key), std::move(stored), std::move(keys)};
+                            [&](const txn::Entry& right) { all.emplace(right.key, right.value); });
+    judged_ = JudgedRow{std::string(row_key), std::move(stored), std::move(all)};
   }
-  return !judged_->entry_keys.contains(std::string(entry.key));
+  const auto right = judged_->entries.find(std::string(entry.key));
+  return right == judged_->entries.end() || right->second != entry.value;
 }
 
 void UnfinishedIndex::erase(std::string_view key) {

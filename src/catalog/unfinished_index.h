@@ -5,7 +5,7 @@
 // about to make it right again has yet to put it, and will wait for that lock.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <optional>
 #include <string>
@@ -40,7 +40,7 @@ class UnfinishedIndex {
   struct JudgedRow {
     std::string key;
     std::string stored;  // Joined, since a change to its side entry leaves the row as it was.
-    absl::flat_hash_set<std::string> entry_keys;
+    absl::flat_hash_map<std::string, std::string> entries;
   };
   std::optional<JudgedRow> judged_;
 };

@@ -87,7 +87,8 @@ struct KeyFilters::Filter {
 };
 
 KeyFilters::KeyFilters(Frames& frames, ChunkPool& chunks, Use use)
-    : frames_(frames), chunks_(chunks),
+    : frames_(frames),
+      chunks_(chunks),
       use_(frames.format() != nullptr && frames.format()->list_keys != nullptr ? use : Use::kNever),
       most_blocks_(blocks_for_filters(frames.capacity())),
       most_insert_bytes_(std::clamp<std::size_t>(frames.capacity() * 2, 4 << 10, 64 << 10)),
@@ -237,20 +238,19 @@ bool KeyFilters::try_refill(const Filter& head, std::span<const std::uint64_t> h
   return true;
 }
 
-// A small cache is worth more than filters are, so they take little from it. Queues fill faster than
-// filters do, and so are told to leave room well ahead.
+// A small cache is worth more than filters are, so they take little from it. Queues fill faster
+// than filters do, and so are told to leave room well ahead.
 bool KeyFilters::may_borrow() {
   constexpr std::size_t kAheadFactor = 8;
   constexpr std::size_t kShareFromCacheDivisor = 5;
   const std::size_t count = borrowed_.size();
   return count < most_blocks_ &&
          count <= chunks_.leave_to_filters(std::min(kAheadFactor * count, most_blocks_)) +
-                     most_blocks_ / kShareFromCacheDivisor;
+                      most_blocks_ / kShareFromCacheDivisor;
 }
 
 char* KeyFilters::borrow_block() {
-  Frame* frame =
-      may_borrow() ? frames_.try_take_free(Frames::Take::kLasting) : nullptr;
+  Frame* frame = may_borrow() ? frames_.try_take_free(Frames::Take::kLasting) : nullptr;
   if (frame == nullptr) {
     return nullptr;
   }

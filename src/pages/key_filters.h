@@ -9,9 +9,9 @@
 // - a change that waits beside the leaf is noted here, or else the filter is doubted.
 // One that is doubted or missing says "perhaps" (models/key_filter.pml).
 //
-// Filters lie in blocks that are borrowed from the pool, up to a sixth of it, out of the queues' half. Then the oldest give
-// way, and new ones are smaller. A tree gets filters only while it earns them, by wanting keys that
-// it lacks.
+// Filters lie in blocks that are borrowed from the pool, up to a sixth of it, out of the queues'
+// half. Then the oldest give way, and new ones are smaller. A tree gets filters only while it earns
+// them, by wanting keys that it lacks.
 #pragma once
 
 #include <array>

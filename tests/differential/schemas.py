@@ -57,7 +57,11 @@ def create_index(random: Random, table: Table) -> str:
     if random.random() < 0.15:
         keys.insert(0, f"({number} + 1)")
     where = random.choice(("", "", "", f" WHERE {number} > 1", f" WHERE {number} IS NOT NULL"))
-    return f"CREATE INDEX ON {table.name} ({', '.join(keys)}){where}"
+    # By a generator of its own, so that a seed's other choices stay as they were.
+    apart = Random(f"{table.name} {keys}")
+    included = [column.name for column in table.columns if apart.random() < 0.7]
+    include = f" INCLUDE ({', '.join(included)})" if included and apart.random() < 0.4 else ""
+    return f"CREATE INDEX ON {table.name} ({', '.join(keys)}){include}{where}"
 
 
 def insert_rows(random: Random, table: Table, count: int) -> str:

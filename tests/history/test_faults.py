@@ -180,4 +180,5 @@ def test_the_scans_take_the_paths_that_they_are_named_for(standalone, monkeypatc
         assert [way for way in plans if "Backward" in plans[way]] == ["backward", "index"], plans
         assert [way for way in plans if "audit_tag" in plans[way]] == ["index"], plans
         assert "audit_entries_serial_idx" in plan(statements.ENTRIES_BY_INDEX)
+        assert "Index Only Scan using audit_counts" in plan(statements.COUNTS_BY_INDEX)
         assert len(set(clients.read_view(session, with_scans=True).scans.values())) == 1

@@ -48,7 +48,9 @@ struct Snapshot {
   CatalogPtr catalog;
 };
 
-// Looks up the keys of the index entries that some rows have in a snapshot.
+using OwnedEntry = std::pair<std::string, std::string>;
+
+// Looks up the index entries that some rows have in a snapshot.
 class IndexedRows {
  public:
   IndexedRows(Edit& edit, const Snapshot& snapshot, const Table& table, const Index& index)
@@ -68,15 +70,16 @@ class IndexedRows {
   }
 
   // For one of those. None if the snapshot has no such row.
-  std::vector<std::string> entry_keys(std::size_t number) {
-    std::vector<std::string> keys;
+  std::vector<OwnedEntry> entries_of(std::size_t number) {
+    std::vector<OwnedEntry> found;
     if (values_[number]) {
       scratch_.reset();
       reader_.read_row({keys_[number], *values_[number]}, view_, scratch_, row_);
-      entries_.for_each_entry(row_, keys_[number], scratch_, buffer_,
-                              [&](const txn::Entry& entry) { keys.emplace_back(entry.key); });
+      entries_.for_each_entry(row_, keys_[number], scratch_, buffer_, [&](const txn::Entry& entry) {
+        found.emplace_back(entry.key, entry.value);
+      });
     }
-    return keys;
+    return found;
   }
 
  private:
@@ -95,7 +98,7 @@ class IndexedRows {
 
 struct Repair {
   std::string row_key;
-  std::vector<std::string> built_keys;  // Of the entries that step 1 made.
+  std::vector<OwnedEntry> built;  // By step 1.
 };
 
 // Finds the rows whose entries differ between two snapshots. Any such row has a version that the
@@ -128,7 +131,7 @@ class RepairFinder {
       before_.read(changed);
       after_.read(changed);
       for (std::size_t i = 0; i < changed.size(); ++i) {
-        if (std::vector<std::string> built = before_.entry_keys(i); built != after_.entry_keys(i)) {
+        if (std::vector<OwnedEntry> built = before_.entries_of(i); built != after_.entries_of(i)) {
           batch.push_back({std::string(changed[i]), std::move(built)});
         }
       }
@@ -169,8 +172,8 @@ void make_repairs(Edit& edit, const catalog::Catalog& catalog, catalog::Relation
     if (outcome == txn::Outcome::kBusy) {
       return;
     }
-    entries_done += repair.built_keys.size();
-    for (const std::string& key : repair.built_keys) {
+    entries_done += repair.built.size();
+    for (const std::string& key : std::views::keys(repair.built)) {
       unfinished.remove_if_stale(key);
     }
     if (outcome == txn::Outcome::kDone) {

@@ -15,6 +15,7 @@
 #include "catalog/postponed.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
+#include "catalog/shape_rows.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
 #include "sql/ddl/orphan_search.h"
@@ -170,6 +171,17 @@ void watch_room(const Edit& edit) {
 
 void clear_fault(Index& index) {
   index.readable |= std::exchange(index.fault, {}) != catalog::IndexFault::kNone;
+}
+
+// Call before each build. A unique index's value is its row's key, and has no room for more.
+void choose_to_store_included(const Edit& edit, const Table& table, Index& index) {
+  const auto is_postponed = [&](ColumnPosition column) { return table.columns[column].postponed; };
+  if (!index.included.empty() && !index.is_declared_unique() &&
+      std::ranges::none_of(index.included, is_postponed) &&
+      catalog::newest_shape_format(edit.transaction().store()) == catalog::kShapeFormat) {
+    index.stores_included = true;
+    catalog::merge_columns(index.uses, index.included);
+  }
 }
 
 // Keys that cut the index into ranges of about equal size, going by rows from all over the table.
@@ -485,6 +497,7 @@ void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
   if (index.is_inverted() || index.is_exclusion()) {  // These cannot set a row aside.
     return build_index(edit, view_for_build(edit), table, index);
   }
+  choose_to_store_included(edit, table, index);
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   catalog::IndexEntries entries(table, index, compiler);
@@ -512,6 +525,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
     require_upgraded_columns(table, index.uses);
   }
   hold_routines_of(edit, index);
+  choose_to_store_included(edit, table, index);
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   const SharedScan scan(

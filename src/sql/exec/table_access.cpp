@@ -34,6 +34,7 @@ EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> co
     : columns_(std::move(columns)),
       with_row_(!columns_.empty() && columns_.back() == scan.table->row),
       table_(*scan.table->table),
+      index_(scan.index),
       direction_(scan.direction) {
   if (with_row_ && state.plan->statement.hashes_rows) {
     hashed_layouts_ = std::make_unique<catalog::RowLayouts>(table_);
@@ -46,12 +47,20 @@ EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> co
     }
     return;
   }
-  for (const catalog::IndexPart& part : scan.index->parts) {
-    const auto found =
-        part.column ? std::ranges::find(stored, table.columns[*part.column]) : stored.end();
+  const auto number_of = [&](catalog::ColumnPosition column) -> std::optional<std::size_t> {
+    const auto found = std::ranges::find(stored, table.columns[column]);
+    return found != stored.end() ? std::optional(found - stored.begin()) : std::nullopt;
+  };
+  if (index_->stores_included) {
+    std::ranges::transform(index_->included, std::back_inserter(included_), number_of);
+  }
+  while (!included_.empty() && !included_.back()) {
+    included_.pop_back();
+  }
+  for (const catalog::IndexPart& part : index_->parts) {
+    const types::KeyColumn codec = catalog::key_column(part);
     key_parts_.push_back(
-        {types::KeyColumn(part.type.id, {part.nullable, part.descending, part.nulls_first}),
-         found != stored.end() ? std::optional(found - stored.begin()) : std::nullopt});
+        {codec, part.column && codec.reversible() ? number_of(*part.column) : std::nullopt});
   }
   while (!key_parts_.empty() && !key_parts_.back().column) {
     key_parts_.pop_back();
@@ -88,6 +97,9 @@ void EntryDecoder::decode(std::span<const txn::Entry> entries, std::size_t scann
   } else if (!key_parts_.empty()) {
     decode_keys(entries, arena, out);
   }
+  if (!included_.empty()) {
+    decode_included(entries, view, arena, out);
+  }
   for (std::size_t row = 0; with_row_ && row < entries.size(); ++row) {
     out[columns_.size() - 1][row] = bound::pack_entry(
         table_.oid, entries[row], arena,
@@ -116,6 +128,33 @@ void EntryDecoder::decode_keys(std::span<const txn::Entry> entries, Arena& arena
         out[*part.column][row] = part.codec.take(key, arena);
       } else {
         part.codec.skip(key);
+      }
+    }
+  }
+}
+
+void EntryDecoder::decode_included(std::span<const txn::Entry> entries, const txn::View& view,
+                                   Arena& arena, std::span<Value* const> out) {
+  for (std::size_t row = 0; row < entries.size(); ++row) {
+    if (ByteReader values(catalog::included_in(entries[row])); !values.done()) [[likely]] {
+      for (const std::optional<std::size_t> column : included_) {
+        if (const Value value = types::unpack_value(values); column) {
+          out[*column][row] = value;
+        }
+      }
+      continue;
+    }
+    if (!reader_of_included_) {
+      reader_of_included_ = std::make_unique<catalog::RowReader>(
+          table_, std::span(index_->included).first(included_.size()));
+    }
+    RowFetcher fetcher(table_, *index_);
+    const txn::Entry found = fetcher.rows_of(entries.subspan(row, 1), view, arena).front();
+    const std::span<Value> values = arena.allocate_array<Value>(included_.size());
+    reader_of_included_->read({found.key, arena.copy(found.value)}, view, arena, values.data());
+    for (std::size_t i = 0; i < included_.size(); ++i) {
+      if (included_[i]) {
+        out[*included_[i]][row] = values[i];
       }
     }
   }

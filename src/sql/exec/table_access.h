@@ -64,6 +64,8 @@ class EntryDecoder {
   std::optional<std::uint64_t> hash_if_apart(const txn::Entry& entry,
                                              catalog::LargeValueSource source, Arena& arena);
   void decode_keys(std::span<const txn::Entry> entries, Arena& arena, std::span<Value* const> out);
+  void decode_included(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
+                       std::span<Value* const> out);
 
   std::vector<ColumnId> columns_;
   bool with_row_;
@@ -71,6 +73,10 @@ class EntryDecoder {
   std::unique_ptr<catalog::RowLayouts> hashed_layouts_;  // If the statement hashes its rows.
   std::optional<catalog::RowReader> reader_;
   std::vector<KeyPart> key_parts_;
+  const catalog::Index* index_;
+  // Which of the columns each INCLUDE value is, up to the last that is one.
+  std::vector<std::optional<std::size_t>> included_;
+  std::unique_ptr<catalog::RowReader> reader_of_included_;  // Once an entry has lacked them.
   txn::Direction direction_;
   std::optional<catalog::SideScan> sides_;
 };

@@ -409,10 +409,12 @@ std::optional<txn::Direction> KeyMatcher::direction_for(const TableScan& scan,
 
 bool KeyMatcher::holds(std::span<const ColumnId> columns) const {
   return std::ranges::all_of(columns, [&](ColumnId id) {
-    return std::ranges::any_of(index_.parts, [&](const catalog::IndexPart& part) {
-      return part.column && table_.columns[*part.column] == id &&
-             types::KeyColumn(part.type.id, {}).reversible();
-    });
+    const auto is_it = [&](catalog::ColumnPosition column) { return table_.columns[column] == id; };
+    return (index_.stores_included && std::ranges::any_of(index_.included, is_it)) ||
+           std::ranges::any_of(index_.parts, [&](const catalog::IndexPart& part) {
+             return part.column && is_it(*part.column) &&
+                    types::KeyColumn(part.type.id, {}).reversible();
+           });
   });
 }
 

@@ -27,11 +27,12 @@ CREATE = [
                                   mark text GENERATED ALWAYS AS ({MARK}) STORED)""",
     "ALTER TABLE audit_lanes ALTER mark SET STORAGE EXTERNAL",
     "CREATE INDEX ON audit_lanes (txn)",
+    "CREATE INDEX audit_counts ON audit_lanes ((lane % 2)) INCLUDE (lane, n)",
     f"INSERT INTO audit_lanes SELECT n, 0, 0, 0 FROM generate_series(0, {LANES - 1}) n",
     # Nothing here is unique, so that the server cannot turn a lost update into an error.
     """CREATE TABLE audit_entries (lane int, n bigint, txn bigint,
                                    serial bigint DEFAULT nextval('audit_serial'))""",
-    "CREATE INDEX ON audit_entries (serial)",
+    "CREATE INDEX audit_entries_serial_idx ON audit_entries (serial) INCLUDE (txn)",
     """CREATE TABLE audit_queue (lane int, n bigint, slot int, txn bigint, tag bigint, pad text,
                                  PRIMARY KEY (lane, n, slot))""",
     "ALTER TABLE audit_queue ALTER pad SET STORAGE EXTERNAL",
@@ -80,7 +81,9 @@ BOOKS = """SELECT (SELECT sum(abalance) FROM pgbench_accounts),
                   (SELECT sum(tbalance) FROM pgbench_tellers),
                   (SELECT sum(bbalance) FROM pgbench_branches),
                   (SELECT coalesce(sum(delta), 0) FROM pgbench_history)"""
+COUNTS_BY_INDEX = "SELECT sum(n) FROM (SELECT n FROM audit_lanes ORDER BY lane % 2 LIMIT 999) q"
 TOTALS = {
+    "included": f"SELECT sum(n), ({COUNTS_BY_INDEX}) FROM audit_lanes",
     "entries": "SELECT count(*), (SELECT sum(n) FROM audit_lanes) FROM audit_entries",
     "bulk": """SELECT count(*), coalesce(max(size), 0), coalesce(min(size), 0), count(DISTINCT n),
                       count(*) FILTER (WHERE pad = repeat(md5(batch || ' ' || n), 12)),
@@ -234,6 +237,7 @@ def reload(batch: int, size: int) -> list[str]:
 def upkeep(chance: random.Random, turn: int) -> list[str]:
     """Changes to the queue, under its writers, that must not change any answer."""
     build = f"audit_tag_{turn % 2} ON audit_queue (tag, pad)"
+    build += chance.choice(["", " INCLUDE (lane, n, slot, txn)"])
     drop = f"DROP INDEX IF EXISTS audit_tag_{turn % 2}"
     alter = "ALTER TABLE audit_queue"
     return chance.choice([
