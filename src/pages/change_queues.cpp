@@ -62,9 +62,15 @@ struct QueueItem {
 ChangeQueues::~ChangeQueues() {
   chunks_.free(spare_, spare_count_);
   for (std::size_t group = 0; group < groups_.size(); ++group) {
-    for (std::size_t number = 0; number <= groups_[group].last_chain; ++number) {
-      Chain& each = chain(group, number);
+    free_chains(group);
+  }
+}
+
+void ChangeQueues::free_chains(std::size_t group) {
+  for (std::size_t number = 0; number <= groups_[group].last_chain; ++number) {
+    if (Chain& each = chain(group, number); each.bytes > 0) {
       chunks_.free(each.newest, chunks_for(each.bytes));
+      each = {};
     }
   }
 }
@@ -209,13 +215,60 @@ void ChangeQueues::clear(std::size_t page) {
   write(shared, kept);
 }
 
+void ChangeQueues::copy_group(std::size_t first, Lists& lists) const {
+  std::ranges::for_each(lists, &std::string::clear);
+  const std::size_t group = first / kGroupPages;
+  for (std::size_t number = 0; first < end() && number <= groups_[group].last_chain; ++number) {
+    for (ByteReader from(read(chain(group, number), 0)); !from.done();) {
+      const QueueItem item = QueueItem::read(from);
+      item.add_to(lists[item.place]);
+    }
+  }
+}
+
+// Forced chunks take the place of the old ones, so as not to come from the heap.
+bool ChangeQueues::replace_group(std::size_t first, const Lists& lists, ChunkPool::Force force) {
+  const std::size_t index = first / kGroupPages;
+  groups_.grow_to(index + 1);
+  has_news_.resize(groups_.size());
+  if (force == ChunkPool::Force::kYes) {
+    free_chains(index);
+  }
+  const std::size_t last_chain = best_last_chain();
+  std::array<Chain, kGroupPages> made;
+  thread_local std::string items;
+  for (std::size_t place = 0; place < kGroupPages; ++place) {
+    items.clear();
+    add_items(place, lists[place], items);
+    if (!append(made[place & last_chain], items, force)) {
+      for (Chain& each : made) {
+        chunks_.free(each.newest, chunks_for(each.bytes));
+      }
+      return false;
+    }
+  }
+  free_chains(index);
+  Group& group = groups_[index];
+  group.last_chain = last_chain;
+  for (std::size_t place = 0; place < kGroupPages; ++place) {
+    if (made[place].bytes > 0) {
+      chain(index, place) = made[place];
+    }
+    const std::size_t old = std::exchange(group.list_bytes[place], lists[place].size());
+    count_ += (lists[place].empty() ? 0 : 1) - (old == 0 ? 0 : 1);
+    total_bytes_ += lists[place].size() - old;
+  }
+  has_news_[index] = true;
+  return true;
+}
+
 void ChangeQueues::store(std::size_t first, Part part, Store to) {
-  if (part == Part::kNew && !has_news_[first / kGroupPages]) {
+  if (first >= end() || (part == Part::kNew && !has_news_[first / kGroupPages])) {
     return;
   }
   has_news_[first / kGroupPages] = false;
   const Group& group = groups_[first / kGroupPages];
-  thread_local std::array<std::string, kGroupPages> lists;
+  thread_local Lists lists;
   std::ranges::for_each(lists, &std::string::clear);
   for (std::size_t number = 0; number <= group.last_chain; ++number) {
     Chain& each = chain(first / kGroupPages, number);

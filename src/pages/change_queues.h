@@ -25,6 +25,7 @@ class ChangeQueues {
   static constexpr std::size_t kLongBytes = 2 << 10;
   static constexpr std::size_t kMostBytes = 60 << 10;
   static constexpr std::size_t kGroupPages = 8;
+  using Lists = std::array<std::string, kGroupPages>;
 
   ChangeQueues(ChunkPool& chunks, std::size_t pages)
       : chunks_(chunks), most_groups_(pages / kGroupPages), groups_(most_groups_), chains_(pages) {}
@@ -47,6 +48,10 @@ class ChangeQueues {
   // Appends the page's queue.
   void copy(std::size_t page, std::string& out) const;
   void clear(std::size_t page);
+  // These two are for the group that starts at `first`. The second returns false, having changed
+  // nothing, if there is no room. No queue may be longer than kMostBytes.
+  void copy_group(std::size_t first, Lists& lists) const;
+  bool replace_group(std::size_t first, const Lists& lists, ChunkPool::Force force);
 
   // For the group that starts at `first`: gives what each queue has gained since the last call, or
   // all of it, with the number of bytes that come before that.
@@ -85,6 +90,7 @@ class ChangeQueues {
   bool append(Chain& chain, std::string_view items, ChunkPool::Force force);
   void take_spare_chunk(Chain& chain);
   void write(const Chain& chain, std::string_view last_bytes);
+  void free_chains(std::size_t group);
   void share_out(std::size_t group, std::size_t last_chain);
 
   ChunkPool& chunks_;

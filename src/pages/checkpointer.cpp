@@ -333,7 +333,7 @@ void Checkpointer::make_room(WriteBatch& batch) {
 
 void Checkpointer::free_old_blocks_if_due() {
   const std::uint64_t before = bytes_at_commit_;
-  const std::uint64_t written = tally_.bytes_written - before;
+  const std::uint64_t written = tally_.bytes_written + tally_.bundle_bytes_written - before;
   Deadline due = next_extra_commit_;
   // Only one of the helpers. Every commit sets the time again.
   if (written > (room_.wants_checkpoint() ? 0 : kBytesWorthFreeing) && Clock::now() >= due &&
@@ -435,7 +435,7 @@ bool Checkpointer::commit(const Checkpoint& checkpoint) {
   }
   const Deadline began = Clock::now();
   const std::uint64_t pages = tally_.pages_written;
-  bytes_at_commit_ = tally_.bytes_written.load();
+  bytes_at_commit_ = tally_.bytes_written + tally_.bundle_bytes_written;
   const bool committed = store_.commit(checkpoint, [this] {
     // Every stored page is saved, so after this the log on this disk reaches past all of them.
     log_.remember_saved();

@@ -50,10 +50,16 @@ std::size_t ChunkPool::most_loaded_bytes() const {
   return frames_ == nullptr ? SIZE_MAX : share + std::max(share / 16, kLeastSlackBytes);
 }
 
+bool ChunkPool::is_short_of_memory() const {
+  return bytes_for_a_page() < kWantedBytesForAPage * 7 / 8;
+}
+
+std::size_t ChunkPool::limit_bytes() const {
+  return std::max<std::size_t>(allowed_slabs_.load(std::memory_order_relaxed), 1) * kPageBytes;
+}
+
 double ChunkPool::fullness() const {
-  return static_cast<double>(used_bytes()) /
-         static_cast<double>(
-             std::max<std::size_t>(allowed_slabs_.load(std::memory_order_relaxed), 1) * kPageBytes);
+  return static_cast<double>(used_bytes()) / static_cast<double>(limit_bytes());
 }
 
 std::size_t ChunkPool::add_slab(Frame* frame) {

@@ -51,6 +51,9 @@ class ChunkPool {
   std::size_t leave_to_filters(std::size_t blocks);
   // Each page's share of that limit, or zero if there were none.
   std::size_t bytes_for_a_page() const { return bytes_for_a_page_.load(std::memory_order_relaxed); }
+  // Whether that is less than the pages could make good use of.
+  bool is_short_of_memory() const;
+  std::size_t limit_bytes() const;
   std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed) * sizeof(Chunk); }
   // Enough for whatever a node with this much memory has stored. Endless with no frames.
   std::size_t most_loaded_bytes() const;

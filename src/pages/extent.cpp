@@ -27,12 +27,6 @@ void clear_wide_registers() {
 #endif
 }
 
-std::uint32_t checksum(PageId id, std::string_view packed) {
-  const XXH64_hash_t hash = XXH3_64bits_withSeed(packed.data(), packed.size(), raw(id));
-  clear_wide_registers();
-  return static_cast<std::uint32_t>(hash);
-}
-
 bool is_blank(PageId id, const char* page) {
   static constexpr std::array<char, kPageBytes - kPageHeaderBytes> kZeros{};
   return load<PageId>(page + sizeof(Lsn)) == id &&
@@ -47,6 +41,12 @@ Length shrink(const PageFormat* format, const char* page, char* out) {
 }
 
 }  // namespace
+
+std::uint32_t checksum_of(PageId id, std::string_view bytes) {
+  const XXH64_hash_t hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), raw(id));
+  clear_wide_registers();
+  return static_cast<std::uint32_t>(hash);
+}
 
 Extent Extent::from_version_1(std::uint64_t stored) {
   const std::uint32_t first = stored & ((1U << 29) - 1);
@@ -71,13 +71,13 @@ Extent pack_page(const PageFormat* format, PageId id, const char* page, char* ou
   } else {
     std::memcpy(out, page, kPageBytes);
   }
-  extent.checksum = checksum(id, {out, extent.bytes()});
+  extent.checksum = checksum_of(id, {out, extent.bytes()});
   return extent;
 }
 
 bool is_intact(PageId id, Extent extent, std::string_view packed) {
   return packed.size() == extent.bytes() &&
-         (packed.empty() || checksum(id, packed) == extent.checksum);
+         (packed.empty() || checksum_of(id, packed) == extent.checksum);
 }
 
 bool unpack_page(const PageFormat* format, PageId id, Extent extent, std::string_view packed,

@@ -42,6 +42,8 @@ static_assert(sizeof(Extent) == 8);
 // be null.
 Extent pack_page(const PageFormat* format, PageId id, const char* page, char* out);
 
+std::uint32_t checksum_of(PageId id, std::string_view bytes);
+
 // Whether `packed` is what the extent was made for.
 bool is_intact(PageId id, Extent extent, std::string_view packed);
 

@@ -24,6 +24,13 @@ inline constexpr const char* kShardListFile = "shards";  // In that folder.
 
 struct KeptPages;
 
+// When queued changes are stored in bundles (bundler.h).
+enum class Spilling : std::uint8_t {
+  kWhenItPays,
+  kNever,     // For comparing: it writes more, and a start reads all queues.
+  kAtRandom,  // For tests: queues move to the disk and back all the time.
+};
+
 struct StorageOptions {
   std::filesystem::path dir;
   std::filesystem::path log_home;                      // If the log is to be on another device.
@@ -48,6 +55,9 @@ struct StorageOptions {
   bool keeps_log = true;
   PageSource* peers = nullptr;  // Needed unless it keeps everything. Damaged pages come from here.
   KeptPages* kept = nullptr;    // From the folder's last Storage. Opening empties it.
+  Spilling spilling = Spilling::kWhenItPays;
+  // About the most that a start reads of journals, unless the page maps are large too.
+  std::uint64_t journal_bytes = 256 << 20;
 };
 
 enum class FolderState { kEmpty, kPartialCopy, kWhole };

@@ -23,25 +23,21 @@ struct Wanted {
   }
 };
 
-io::Request request_for(const LocalStore::Place& place) {
-  return {&place.slice->file().file(), place.extent.offset(), place.extent.bytes()};
-}
-
 // Puts them in the order of the disk.
-std::vector<io::Request> requests_for(std::vector<Wanted>& wanted) {
+std::vector<LocalStore::Place> places_of(std::vector<Wanted>& wanted) {
   std::ranges::sort(wanted, {}, &Wanted::on_disk);
   wanted.erase(std::ranges::unique(wanted, {}, &Wanted::page).begin(), wanted.end());
-  std::vector<io::Request> requests(wanted.size());
-  std::ranges::transform(wanted, requests.begin(), request_for, &Wanted::place);
-  return requests;
+  std::vector<LocalStore::Place> places(wanted.size());
+  std::ranges::transform(wanted, places.begin(), &Wanted::place);
+  return places;
 }
 
 // In this order, since unsaved changes may join the queue meanwhile.
-LocalStore::Queue all_changes(const LocalStore& store, PageId page, Extent extent,
-                              std::string& list) {
+LocalStore::Queue all_changes(const LocalStore& store, PageId page, const LocalStore::Place& place,
+                              PlaceBytes bytes, std::string& list) {
   std::string unsaved;
   store.copy_unsaved(page, unsaved);
-  const LocalStore::Queue queue = store.queue_for(page, extent, list);
+  const LocalStore::Queue queue = store.queue_for(page, place, bytes.queue, list);
   list += unsaved;
   return queue;
 }
@@ -67,20 +63,20 @@ io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
   if (wanted.empty() || evictor_.is_down_to_last_frames()) {
     return {};
   }
-  std::vector<io::Request> requests = requests_for(wanted);
-  return {std::move(requests), need,
-          [this, wanted = std::move(wanted)](std::size_t index, std::string_view packed) {
-            const auto& [page, place, unused] = wanted[index];
-            if (frames_.find_quickly(page) != nullptr) {
-              ++tally_.read_twice;
-              return;
-            }
-            Frame* frame = evictor_.try_take_frame();
-            if (frame != nullptr &&
-                install(*frame, page, place.extent, packed, Form::kAny, OnDamage::kGiveUp)) {
-              frame->unlatch();
-            }
-          }};
+  const std::vector<LocalStore::Place> places = places_of(wanted);
+  return read_places(places, need,
+                     [this, wanted = std::move(wanted)](std::size_t index, PlaceBytes bytes) {
+                       const auto& [page, place, unused] = wanted[index];
+                       if (frames_.find_quickly(page) != nullptr) {
+                         ++tally_.read_twice;
+                         return;
+                       }
+                       Frame* frame = evictor_.try_take_frame();
+                       if (frame != nullptr &&
+                           install(*frame, page, place, bytes, Form::kAny, OnDamage::kGiveUp)) {
+                         frame->unlatch();
+                       }
+                     });
 }
 
 // With no frame for a page, the store has all of it.
@@ -91,24 +87,32 @@ io::Reads Loader::start_passing(std::span<const PageId> pages, OnPassing on_pass
       wanted.push_back({pages[index], std::move(place), index});
     }
   }
-  std::vector<io::Request> requests = requests_for(wanted);
-  return {std::move(requests), io::Need::kSoon,
-          [this, wanted = std::move(wanted), on_passing = std::move(on_passing)](
-              std::size_t request, std::string_view stored) mutable {
-            const PageId page = wanted[request].page;
-            const Extent extent = wanted[request].place.extent;
-            tally_.misses += stored.empty() ? 0 : 1;
-            tally_.bytes_read += stored.size();
-            thread_local std::string list;
-            const auto copy_queue = [&] {
-              return all_changes(store_, page, extent, list) == LocalStore::Queue::kCopied;
-            };
-            if (is_intact(page, extent, stored) && frames_.if_absent(page, copy_queue) &&
-                !lacks(page)) {
-              ++tally_.pages_passed;
-              on_passing(wanted[request].index, packed_by_format(stored), list);
-            }
-          }};
+  const std::vector<LocalStore::Place> places = places_of(wanted);
+  return read_places(places, io::Need::kSoon,
+                     [this, wanted = std::move(wanted), on_passing = std::move(on_passing)](
+                         std::size_t request, PlaceBytes bytes) mutable {
+                       const PageId page = wanted[request].page;
+                       const LocalStore::Place& place = wanted[request].place;
+                       count(bytes);
+                       thread_local std::string list;
+                       const auto copy_queue = [&] {
+                         return all_changes(store_, page, place, bytes, list) ==
+                                LocalStore::Queue::kCopied;
+                       };
+                       if (is_intact(page, place.extent, bytes.page) &&
+                           frames_.if_absent(page, copy_queue) && !lacks(page)) {
+                         ++tally_.pages_passed;
+                         on_passing(wanted[request].index, packed_by_format(bytes.page), list);
+                       }
+                     });
+}
+
+void Loader::count(PlaceBytes bytes) {
+  tally_.misses += bytes.page.empty() ? 0 : 1;
+  tally_.bytes_read += bytes.page.size() + bytes.queue.size();
+  if (!bytes.queue.empty()) {
+    ++tally_.queues_read;
+  }
 }
 
 void Loader::wait(io::Reads& reads, runtime::Interruptible interruptible) {
@@ -130,10 +134,13 @@ Frame* Loader::load(PageId page, Form form, runtime::Interruptible interruptible
   const LocalStore::Place place = store_.locate(page);
   schedule_point("pages.load.located");
   std::string packed;
+  std::string queue;
   if (place.extent.sectors > 0) {
     packed.reserve(place.extent.bytes());
-    io::Reads read({request_for(place)}, io::Need::kNow,
-                   [&](std::size_t, std::string_view bytes) { packed = bytes; });
+    io::Reads read = read_places({&place, 1}, io::Need::kNow, [&](std::size_t, PlaceBytes bytes) {
+      packed = bytes.page;
+      queue = bytes.queue;
+    });
     wait(read, interruptible);
   }
   schedule_point("pages.load.read");
@@ -142,16 +149,15 @@ Frame* Loader::load(PageId page, Form form, runtime::Interruptible interruptible
     return nullptr;
   }
   Frame& frame = evictor_.take_frame(interruptible);
-  return install(frame, page, place.extent, packed, form, OnDamage::kFindOut) ? &frame : nullptr;
+  return install(frame, page, place, {packed, queue}, form, OnDamage::kFindOut) ? &frame : nullptr;
 }
 
 // The frame stays latched, with the page, or else is free again. This node can come to lack the
 // page at any moment, even during the read.
-bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view packed, Form form,
-                     OnDamage on_damage) {
-  tally_.misses += packed.empty() ? 0 : 1;
-  tally_.bytes_read += packed.size();
-  const bool is_whole = is_intact(page, extent, packed);
+bool Loader::install(Frame& frame, PageId page, const LocalStore::Place& place, PlaceBytes bytes,
+                     Form form, OnDamage on_damage) {
+  count(bytes);
+  const bool is_whole = is_intact(page, place.extent, bytes.page);
   if (!is_whole && on_damage == OnDamage::kGiveUp) {
     frames_.give_back(frame);
     return false;
@@ -165,9 +171,10 @@ bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view 
   };
   using Queue = LocalStore::Queue;
   thread_local std::string list;
-  const Queue queue = is_whole ? all_changes(store_, page, extent, list) : Queue::kNeedsDisk;
+  const Queue queue = is_whole ? all_changes(store_, page, place, bytes, list) : Queue::kNeedsDisk;
   const bool is_current =
-      (queue == Queue::kCopied && evictor_.forms().fill(frame, page, extent, packed, list, form)) ||
+      (queue == Queue::kCopied &&
+       evictor_.forms().fill(frame, page, place.extent, bytes.page, list, form)) ||
       (queue != Queue::kPageHasMoved && on_damage == OnDamage::kFindOut && read_again(frame, page));
   if (!is_current || lacks(page)) {
     return false;

@@ -5,8 +5,8 @@
 //
 // Invariant: a page enters the pool with every change that has been queued for it. Its frame goes
 // into the table, latched, *before* its queue is copied, and a change is queued only while the
-// table has no frame for the page, or by the holder of that frame's claim. If the page was written
-// during the read, its extent has changed, and the copy is dropped.
+// table has no frame for the page, or by the holder of that frame's claim. If the page or its
+// bundle was written during the read, its place has changed, and the copy is dropped.
 #pragma once
 
 #include <span>
@@ -16,6 +16,7 @@
 #include "pages/borrower.h"
 #include "pages/evictor.h"
 #include "pages/local_store.h"
+#include "pages/place_reads.h"
 
 namespace baton::pages {
 
@@ -42,8 +43,9 @@ class Loader {
   enum class OnDamage : bool { kGiveUp, kFindOut };
 
   bool lacks(PageId page) const { return borrower_.holdings().lacks(page); }
-  bool install(Frame& frame, PageId page, Extent extent, std::string_view packed, Form form,
-               OnDamage on_damage);
+  void count(PlaceBytes bytes);
+  bool install(Frame& frame, PageId page, const LocalStore::Place& place, PlaceBytes bytes,
+               Form form, OnDamage on_damage);
   bool read_again(Frame& frame, PageId page);
 
   Frames& frames_;

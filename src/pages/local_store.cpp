@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <vector>
 
 #include "base/bytes.h"
@@ -20,7 +21,9 @@ namespace {
 
 // The body: the redo position, the state, the first version page that is kept, and then for each
 // slice its first page and its root.
-constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 4, .oldest_version = 1};
+constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 5, .oldest_version = 1};
+// The same, but no journal has a bundle.
+constexpr log::FileFormat kFormatBeforeBundles{.magic = kCheckpointFormat.magic, .version = 4};
 
 // A large folder's slices are read and committed side by side, since each mostly waits for the
 // disk. But new threads that take slices' locks slow every request, so a commit starts few.
@@ -63,7 +66,7 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally, Da
     return;
   }
   const auto [version, body] = kCheckpointFormat.read_with_version(disk_, checkpoint_file_);
-  is_of_earlier_format_ = version < kCheckpointFormat.version;
+  is_of_earlier_format_ = version < kFormatBeforeBundles.version;
   ByteReader in(body);
   checkpoint_ = {.redo = in.varint<Lsn>(), .state = std::string(in.sized())};
   versions_start_ = in.varint<PageId>();
@@ -209,7 +212,7 @@ bool LocalStore::needs_room(PageId page, std::size_t bytes) const {
 }
 
 void LocalStore::make_room(PageId page, std::size_t bytes) {
-  const auto [slice, extent] = locate(page);
+  const auto [slice, extent, unused] = locate(page);
   if (std::string queue;
       needs_room(page, bytes) && copy_queue(page, extent, queue) && !queue.empty()) {
     const std::scoped_lock lock(chains_mutex_);
@@ -223,7 +226,7 @@ std::vector<QueueFiles::Chain> LocalStore::find_unused_chains() {
   const std::scoped_lock lock(chains_mutex_);
   std::vector<QueueFiles::Chain> unused;
   for (const QueueFiles::Chain chain : queue_files_.list()) {
-    const auto [slice, extent] = locate(chain.page);
+    const auto [slice, extent, on_disk] = locate(chain.page);
     if (slice && !slice->is_loaded()) {
       continue;
     }
@@ -240,8 +243,9 @@ std::vector<QueueFiles::Chain> LocalStore::find_unused_chains() {
 
 LocalStore::Place LocalStore::locate(PageId page) const {
   std::shared_ptr<Slice> slice = find(page);
-  const Extent extent = slice ? slice->find(page) : Extent{};
-  return {std::move(slice), extent};
+  const auto [extent, queue] =
+      slice ? slice->find_with_queue(page) : std::pair<Extent, StoredQueue>();
+  return {std::move(slice), extent, queue};
 }
 
 bool LocalStore::has(PageId page) const { return !locate(page).extent.is_absent(); }
@@ -349,33 +353,67 @@ bool LocalStore::has_dropped_files() const {
   return oldest != slices_.end() && is_slice_dropped(oldest->first);
 }
 
-bool LocalStore::copy_queue(PageId page, Extent extent, std::string& list) const {
-  const auto slice = find(page);
+std::optional<StoredQueue> LocalStore::copy_queue(PageId page, Extent extent,
+                                                  std::string& list) const {
   list.clear();
-  return slice ? slice->copy_queue(page, extent, list) : extent.is_absent();
+  if (const auto slice = find(page)) {
+    return slice->copy_queue(page, extent, list);
+  }
+  return extent.is_absent() ? std::optional(StoredQueue{}) : std::nullopt;
 }
 
-LocalStore::Queue LocalStore::queue_for(PageId page, Extent extent, std::string& list) const {
-  if (!copy_queue(page, extent, list)) {
+LocalStore::Queue LocalStore::queue_for(PageId page, const Place& place, std::string_view read,
+                                        std::string& list) const {
+  const std::optional<StoredQueue> on_disk = copy_queue(page, place.extent, list);
+  if (!on_disk || (on_disk->bytes > 0 && *on_disk != place.queue)) {
     return Queue::kPageHasMoved;
   }
-  return QueueFiles::chain_of(page, list) ? Queue::kNeedsDisk : Queue::kCopied;
+  if (QueueFiles::chain_of(page, list)) {
+    return Queue::kNeedsDisk;
+  }
+  if (on_disk->bytes > 0) {
+    const auto earlier = on_disk->list_in(read, page, place.extent.checksum);
+    if (!earlier || earlier->size() + list.size() > ChangeQueues::kMostBytes) {
+      return Queue::kNeedsDisk;
+    }
+    list.insert(0, *earlier);
+  }
+  return Queue::kCopied;
+}
+
+// Returns false if the page or its queue has moved. The piece comes first, then any files.
+bool LocalStore::apply_queue(PageId page, const Place& place, char* out) const {
+  std::string list;
+  const std::optional<StoredQueue> on_disk = copy_queue(page, place.extent, list);
+  if (!on_disk) {
+    return false;
+  }
+  schedule_point("pages.read.queue_located");
+  const std::string read =
+      on_disk->bytes > 0 ? place.slice->file().read(on_disk->offset, on_disk->bytes) : "";
+  const std::optional<std::string_view> earlier =
+      on_disk->bytes > 0 ? on_disk->list_in(read, page, place.extent.checksum) : "";
+  apply_changes(format_, earlier.value_or(""), out);
+  if (earlier && log::is_undamaged([&] { queue_files_.apply(format_, page, list, out); })) {
+    apply_changes(format_, list, out);
+    return true;
+  }
+  if (copy_queue(page, place.extent, list) == on_disk) {
+    throw SqlError(sqlstate::kDataCorrupted, "the changes queued for page {} are damaged",
+                   raw(page));
+  }
+  return false;
 }
 
 // During a read the page may be moved, written or dropped, and its blocks reused or cut off.
 void LocalStore::read(PageId page, char* out) {
   while (true) {
-    const auto [slice, extent] = locate(page);
+    const Place place = locate(page);
+    const auto& [slice, extent, unused] = place;
     schedule_point("pages.read.located");
     if (unpack_page(format_, page, extent, slice ? slice->file().read(extent) : "", out)) {
-      if (std::string list; copy_queue(page, extent, list)) {
-        if (log::is_undamaged([&] { queue_files_.apply(format_, page, list, out); })) {
-          return apply_changes(format_, list, out);
-        }
-        if (locate(page).extent == extent) {
-          throw SqlError(sqlstate::kDataCorrupted, "the changes queued for page {} are damaged",
-                         raw(page));
-        }
+      if (apply_queue(page, place, out)) {
+        return;
       }
     } else if (locate(page).extent == extent) {
       throw SqlError(sqlstate::kDataCorrupted, "page {} in file \"{}\" is damaged", raw(page),
@@ -385,11 +423,11 @@ void LocalStore::read(PageId page, char* out) {
 }
 
 void LocalStore::read(PageId page, PackedPages& to) {
-  const auto [slice, extent] = locate(page);
+  const auto [slice, extent, unused] = locate(page);
   schedule_point("pages.read.located");
   const std::string packed = slice ? slice->file().read(extent) : "";
   if (std::string list; slice && is_intact(page, extent, packed) &&
-                        slice->copy_queue(page, extent, list) && list.empty()) {
+                        slice->copy_queue(page, extent, list) == StoredQueue{} && list.empty()) {
     return to.add(page, extent, packed);
   }
   std::array<char, kPageBytes> bytes;
@@ -507,7 +545,8 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
     return false;
   }
   schedule_point("pages.commit.before_replace");
-  kCheckpointFormat.replace(disk_, checkpoint_file_, body);
+  const bool has_bundles = std::ranges::any_of(kept | std::views::values, &Slice::has_had_bundles);
+  (has_bundles ? kCheckpointFormat : kFormatBeforeBundles).replace(disk_, checkpoint_file_, body);
   needs_mending_ = false;
   if (std::ranges::none_of(changed, &Slice::wants_renewal)) {  // Or a journal still names them.
     std::ranges::for_each(unused_chains, [this](auto chain) { queue_files_.remove(chain); });

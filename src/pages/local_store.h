@@ -55,11 +55,13 @@ class LocalStore : public PageStore {
   struct Place {
     std::shared_ptr<Slice> slice;
     Extent extent;
+    StoredQueue queue;  // Which has to be read with it (place_reads.h).
   };
   Place locate(PageId page) const;
-  // For what was read at that extent. Never waits, so a queue that is partly in files needs read().
+  // Replaces `list` with the whole queue of the page that was read there, given what was read of
+  // that. Never waits, so a queue that is damaged, very long or partly in files needs read().
   enum class Queue { kCopied, kPageHasMoved, kNeedsDisk };
-  Queue queue_for(PageId page, Extent extent, std::string& list) const;
+  Queue queue_for(PageId page, const Place& place, std::string_view read, std::string& list) const;
   // For copying a folder. Adds what read() gives, and packs it again only if it has a queue.
   void read(PageId page, PackedPages& to);
   void write(PackedPages& pages);
@@ -108,8 +110,9 @@ class LocalStore : public PageStore {
   std::filesystem::path path_of(PageId first) const;
   std::shared_ptr<Slice> find(PageId page) const;
   std::shared_ptr<Slice> find_or_add(PageId page);
-  // Replaces `list`. Returns false if the page is no longer at that extent.
-  bool copy_queue(PageId page, Extent extent, std::string& list) const;
+  // As in Slice, but it replaces `list`.
+  std::optional<StoredQueue> copy_queue(PageId page, Extent extent, std::string& list) const;
+  bool apply_queue(PageId page, const Place& place, char* out) const;
   std::vector<QueueFiles::Chain> find_unused_chains();
   // These three need mutex_.
   std::shared_ptr<Slice> add(PageId first, std::shared_ptr<Slice> slice) REQUIRES_LOCK(mutex_);

@@ -19,6 +19,8 @@ constexpr std::size_t kStripesInSlice = pages_in_slice(PageId{}) / kStripePages;
 // The hand takes this share of the queues. With less, a batch's pages would lie far apart.
 constexpr std::size_t kMergedShareDivisor = 8;
 constexpr std::size_t kSamples = 1024;
+// A page that needs no read is worth merging a little sooner.
+constexpr std::size_t kOfferedWhileSpillingBytes = ChangeQueues::kLongBytes * 3 / 4;
 constexpr Duration kSurveyTime = 500ms;
 // A node that has logged and queued so little in this time merges the rest, gently, to get its
 // cache back.
@@ -27,7 +29,7 @@ constexpr Duration kQuietTime = 5s;
 constexpr Duration kQuietPause = 5ms;
 // But it does not rewrite many pages for the sake of a little cache.
 constexpr std::size_t kCheapToDrainBytes = 1 << 20;
-constexpr double kFullnessWorthDraining = 0.25;
+constexpr std::size_t kShareWorthDrainingDivisor = 4;
 
 constexpr std::size_t kSmallQueuesBytes = 64 << 20;
 
@@ -40,7 +42,8 @@ constexpr std::size_t kFramesForAHelper = 8 * kBatchPages;
 }  // namespace
 
 Merger::Merger(Frames& frames, Evictor& evictor, BufferPool& pool, LocalStore& local,
-               PageStore& store, ChunkPool& chunks, log::Log& log, Tally& tally)
+               PageStore& store, ChunkPool& chunks, log::Log& log, Tally& tally,
+               const StorageOptions& options)
     : frames_(frames),
       evictor_(evictor),
       offers_(evictor.offers()),
@@ -50,6 +53,7 @@ Merger::Merger(Frames& frames, Evictor& evictor, BufferPool& pool, LocalStore& l
       chunks_(chunks),
       log_(log),
       tally_(tally),
+      bundler_(local, chunks, log, pool.room(), tally, options),
       period_end_(after(kQuietTime)),
       helpers_(std::min(frames.capacity() / kFramesForAHelper, kMostHelpers)) {}
 
@@ -66,17 +70,20 @@ void Merger::start() {
   slices_ = local_.tree_slices();
   slice_ = slices_.size();
   measure();
+  bundler_.start();
   thread_ = io::start_thread("merger", [this] { run(0); });
 }
 
-bool Merger::is_due(std::size_t rank) const {
-  // The journals take room too, and writes would be refused for their sake.
+// The journals take room too, and writes would be refused for their sake.
+bool Merger::is_short_of_disk() const {
   const std::size_t used = chunks_.used_bytes();
-  if (used > kSmallQueuesBytes && 4 * used > pool_.room().report().available) {
-    return true;
-  }
-  return chunks_.fullness() >
-         ChunkPool::kMergingDue + kFullnessForAHelper * static_cast<double>(rank);
+  return used > kSmallQueuesBytes && 4 * used > pool_.room().report().available;
+}
+
+bool Merger::is_due(std::size_t rank) const {
+  return is_short_of_disk() ||
+         chunks_.fullness() >
+             ChunkPool::kMergingDue + kFullnessForAHelper * static_cast<double>(rank);
 }
 
 void Merger::call_helpers() {
@@ -93,39 +100,40 @@ void Merger::call_helpers() {
 void Merger::run(std::size_t rank) {
   const std::size_t most = std::min(kBatchPages, frames_.capacity() / 16);
   WriteBatch batch(store_, log_, most + kPagesInRun);
-  std::vector<PageId> pages;
-  std::vector<PageId> absent;  // Those of them that it has to load.
+  Work work;
+  std::vector<PageId> absent;  // Those of its pages that have to be loaded.
   io::Reads reads;
   while (!stopping_.load()) {
     pool_.wait(reads);
     if (pool_.room().pause_if_due()) {
       continue;
     }
-    const std::vector<PageId> arrived = std::exchange(pages, choose(most, rank));
-    const std::vector<PageId> loaded = std::exchange(absent, pages);
+    const Work arrived = std::exchange(work, choose(most, rank));
+    const std::vector<PageId> loaded = std::exchange(absent, work.pages);
     std::erase_if(absent, [this](PageId page) { return pool_.is_cached(page); });
     reads = pool_.start_fetching(absent);
-    const std::size_t used_before = chunks_.used_bytes();
-    write(arrived, batch);
+    bundler_.note_merging_reads(absent.size());
+    const std::size_t written = write(arrived.pages, batch);
     for (const PageId page : loaded) {
       if (Frame* frame = frames_.find(page)) {
         evictor_.try_free(*frame);
       }
     }
+    bundler_.spill(arrived.groups);
     if (rank != 0) {
-      if (pages.empty()) {
+      if (work.empty()) {
         helpers_[rank - 1].doorbell.wait_until(kNever);
       }
       continue;
     }
     call_helpers();
-    if (pages.empty()) {
+    follow_growth();
+    if (work.empty()) {
       chunks_.shrink();
-      follow_growth();
-      chunks_.doorbell.wait_until(chunks_.used_bytes() == 0 ? kNever : after(kQuietTime / 4));
+      chunks_.doorbell.wait_until(has_queues() ? after(kQuietTime / 4) : kNever);
     } else if (is_quiet() && !is_due(0)) {
       // Pages that cannot be read keep their queues, and are tried again only now and then.
-      const bool is_stuck = !arrived.empty() && chunks_.used_bytes() == used_before;
+      const bool is_stuck = !arrived.empty() && written == 0;
       chunks_.doorbell.wait_until(after(is_stuck ? kQuietTime : kQuietPause));
     }
   }
@@ -136,8 +144,9 @@ bool Merger::is_quiet() {
   const std::uint64_t queued = tally_.bytes_queued + raw(log_.appended());
   const bool is_busy = queued - queued_before_ > kQuietBytes;
   if (is_busy || Clock::now() >= period_end_) {
-    is_quiet_ = !is_busy && (is_quiet_ || chunks_.used_bytes() < kCheapToDrainBytes ||
-                             chunks_.fullness() > kFullnessWorthDraining);
+    const std::uint64_t bytes = chunks_.used_bytes() + bundler_.bytes_on_disk();
+    is_quiet_ = !is_busy && (is_quiet_ || bytes < kCheapToDrainBytes ||
+                             bytes > chunks_.limit_bytes() / kShareWorthDrainingDivisor);
     queued_before_ = queued;
     period_end_ = after(kQuietTime);
   }
@@ -160,15 +169,30 @@ void Merger::add_new(std::span<const PageId> found, std::vector<PageId>& pages) 
 
 // Such a page cannot wait for its run, but takes it along if that is halfway there. It may itself
 // have been taken along since it was listed.
+void Merger::add_if_long(PageId page, const QueuedRun& run, std::vector<PageId>& pages) {
+  if (run.is_even() && run.worth(page) >= ChangeQueues::kLongBytes / 2) {
+    add_new(run.pages_worth(1), pages);
+  } else if (run.bytes[raw(page) % kPagesInRun] >= ChangeQueues::kLongBytes) {
+    add_new({&page, 1}, pages);
+  }
+}
+
 void Merger::add_long_queues(std::size_t most, std::vector<PageId>& pages) {
   for (std::vector<PageId> next;
        pages.size() < most && !(next = local_.take_long_queues(1)).empty();) {
-    const PageId page = next.front();
-    const QueuedRun run = run_with(page);
-    if (run.is_even() && run.worth(page) >= ChangeQueues::kLongBytes / 2) {
-      add_new(run.pages_worth(1), pages);
-    } else if (run.bytes[raw(page) % kPagesInRun] >= ChangeQueues::kLongBytes) {
-      add_new(next, pages);
+    add_if_long(next.front(), run_with(next.front()).with_bytes_on_disk(), pages);
+  }
+}
+
+void Merger::add_to_spill(const QueuedRun& run, Work& work) {
+  const QueuedRun whole = run.with_bytes_on_disk();
+  for (std::size_t each = 0; each < kPagesInRun; ++each) {
+    const PageId page{raw(run.first) + each};
+    if (whole.bytes[each] >= ChangeQueues::kLongBytes) {
+      add_if_long(page, whole, work.pages);
+    }
+    if (each % ChangeQueues::kGroupPages == 0 && run.worth_spilling(page) >= least_to_spill_) {
+      work.groups.push_back(page);
     }
   }
 }
@@ -185,34 +209,44 @@ void Merger::add_offered(std::size_t most, std::vector<PageId>& pages) {
 }
 
 // The last run may take it past `most`.
-std::vector<PageId> Merger::choose(std::size_t most, std::size_t rank) {
+Merger::Work Merger::choose(std::size_t most, std::size_t rank) {
   const bool is_full = is_due(rank);
-  const bool goes_round = is_full || (rank == 0 && chunks_.used_bytes() != 0 && is_quiet());
-  std::vector<PageId> pages;
+  const bool goes_round = is_full || (rank == 0 && has_queues() && is_quiet());
+  const bool spills = is_full && !is_short_of_disk() && bundler_.spills();
+  Work work;
+  std::vector<PageId>& pages = work.pages;
+  const auto has_room = [&] {
+    return pages.size() < most && work.groups.size() < std::min(2 * most, Slice::kGroupsAtOnce);
+  };
   const std::scoped_lock lock(hand_mutex_);
   add_long_queues(most, pages);
   if (rank == 0) {
     add_offered(most, pages);
   }
   if (!goes_round) {
-    return pages;
+    return work;
   }
-  for (std::size_t stripes = 0; pages.size() < most && stripes <= kStripesInSlice;) {
+  for (std::size_t stripes = 0; has_room() && stripes <= kStripesInSlice;) {
     if (slice_ == slices_.size()) {
       begin_stripe();
       ++stripes;
       continue;
     }
     const std::size_t end = (stripe_ + 1) * kStripePages;
-    for (; index_ < end && pages.size() < most; index_ += kPagesInRun) {
-      add_new(slices_[slice_]->queued_run(index_).pages_worth(is_full ? least_bytes_ : 1), pages);
+    for (; index_ < end && has_room(); index_ += kPagesInRun) {
+      if (const QueuedRun run = slices_[slice_]->queued_run(index_); spills) {
+        add_to_spill(run, work);
+      } else {
+        add_new(is_full ? run.pages_worth(least_bytes_) : run.with_bytes_on_disk().pages_worth(1),
+                pages);
+      }
     }
     if (index_ == end) {
       index_ -= kStripePages;
       ++slice_;
     }
   }
-  return pages;
+  return work;
 }
 
 void Merger::begin_stripe() {
@@ -226,20 +260,24 @@ void Merger::begin_stripe() {
 void Merger::survey() {
   slices_ = local_.tree_slices();
   const Slice::Queued total = measure();
-  if (const std::uint64_t merged = tally_.merges; stripe_ == 0 || merged != merged_at_sample_) {
-    merged_at_sample_ = merged;
-    least_bytes_ = total.pages == 0 ? 1 : std::max(total.bytes / total.pages, sample_long_queue());
-    offers_.want_at_least(least_bytes_);
+  const bool spills = bundler_.spills();
+  if (const std::uint64_t done = tally_.merges + tally_.bundle_bytes_written;
+      stripe_ == 0 || done != done_at_sample_) {
+    done_at_sample_ = done;
+    least_bytes_ =
+        total.pages == 0 ? 1 : std::max(total.bytes / total.pages, sample(&QueuedRun::worth));
+    least_to_spill_ = std::max<std::size_t>(spills ? sample(&QueuedRun::worth_spilling) : 0, 1);
   }
+  offers_.want_at_least(spills ? kOfferedWhileSpillingBytes : least_bytes_);
 }
 
-// Gives zero if few pages have a queue.
-std::size_t Merger::sample_long_queue() {
+// Gives the least that the best eighth are worth, or zero if few pages have a queue.
+std::size_t Merger::sample(std::size_t (QueuedRun::*worth)(PageId) const) {
   std::vector<std::size_t> lengths;
   for (std::size_t each = 0; each < kSamples; ++each) {
     const Slice& slice = *slices_[random_() % slices_.size()];
     const std::size_t index = random_() % pages_in_slice(PageId{});
-    if (const std::size_t bytes = slice.queued_run(index).worth(PageId{index})) {
+    if (const std::size_t bytes = (slice.queued_run(index).*worth)(PageId{index})) {
       lengths.push_back(bytes);
     }
   }
@@ -268,9 +306,10 @@ Slice::Queued Merger::measure() {
   for (const auto& slice : slices_) {
     const Slice::Queued queued = slice->queued();
     total = {total.bytes + queued.bytes, total.pages + queued.pages,
-             total.stored_pages + queued.stored_pages};
+             total.stored_pages + queued.stored_pages, total.bytes_on_disk + queued.bytes_on_disk};
   }
   chunks_.fit_to(total.stored_pages);
+  bundler_.note(total);
   return total;
 }
 
@@ -286,15 +325,17 @@ void Merger::mark_for_writing(PageId page) {
   }
 }
 
-// Every wait comes before the first claim. A page that is passed over comes round again.
-void Merger::write(std::span<const PageId> pages, WriteBatch& batch) {
+// Every wait comes before the first claim. A page that is passed over comes round again. Returns
+// how many it wrote.
+std::size_t Merger::write(std::span<const PageId> pages, WriteBatch& batch) {
   std::ranges::for_each(pages, [this](PageId page) { mark_for_writing(page); });
   for (const PageId page : pages) {
     if (Frame* frame = frames_.find(page)) {
       batch.add(*frame, log_.saved());
     }
   }
-  tally_.merges += batch.frames().size();
+  const std::size_t count = batch.frames().size();
+  tally_.merges += count;
   if (!pages.empty() && batch.frames().empty()) {
     runtime::sleep_for(1ms);
   }
@@ -305,6 +346,7 @@ void Merger::write(std::span<const PageId> pages, WriteBatch& batch) {
   for (const PageId page : pages) {
     under_way_.erase(page);
   }
+  return count;
 }
 
 }  // namespace baton::pages

@@ -7,6 +7,9 @@
 // them written whole, as any task may, and so adds no rule of its own. Those that it loaded leave
 // at once, or they would push out the pages that are in use. Where writers load pages, the evictor
 // offers it enough of those, and it need not go round.
+//
+// While the bundler spills, the hand takes groups of queues for that instead, and only long queues
+// are merged.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -19,6 +22,7 @@
 
 #include "base/thread_mutex.h"
 #include "pages/buffer_pool.h"
+#include "pages/bundler.h"
 #include "pages/local_store.h"
 #include "pages/write_batch.h"
 
@@ -27,30 +31,42 @@ namespace baton::pages {
 class Merger {
  public:
   Merger(Frames& frames, Evictor& evictor, BufferPool& pool, LocalStore& local, PageStore& store,
-         ChunkPool& chunks, log::Log& log, Tally& tally);
+         ChunkPool& chunks, log::Log& log, Tally& tally, const StorageOptions& options);
   ~Merger();
 
   // Call once the store may be written to.
   void start() WITHOUT_LOCK_CHECKS;
 
  private:
+  struct Work {
+    bool empty() const { return pages.empty() && groups.empty(); }
+
+    std::vector<PageId> pages;   // To merge.
+    std::vector<PageId> groups;  // To spill after that, by their first pages.
+  };
+
+  bool has_queues() const { return chunks_.used_bytes() != 0 || bundler_.bytes_on_disk() != 0; }
   void run(std::size_t rank);
   void call_helpers();
+  bool is_short_of_disk() const;
   bool is_due(std::size_t rank) const;
   void follow_growth();
   Slice::Queued measure() REQUIRES_LOCK(hand_mutex_);
-  std::size_t sample_long_queue() REQUIRES_LOCK(hand_mutex_);
+  std::size_t sample(std::size_t (QueuedRun::*worth)(PageId) const) REQUIRES_LOCK(hand_mutex_);
   bool is_quiet();
-  std::vector<PageId> choose(std::size_t most, std::size_t rank);
+  Work choose(std::size_t most, std::size_t rank);
   QueuedRun run_with(PageId page) const;
   void add_new(std::span<const PageId> found, std::vector<PageId>& pages)
       REQUIRES_LOCK(hand_mutex_);
+  void add_if_long(PageId page, const QueuedRun& run, std::vector<PageId>& pages)
+      REQUIRES_LOCK(hand_mutex_);
+  void add_to_spill(const QueuedRun& run, Work& work) REQUIRES_LOCK(hand_mutex_);
   void add_long_queues(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
   void add_offered(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
   void begin_stripe() REQUIRES_LOCK(hand_mutex_);
   void survey() REQUIRES_LOCK(hand_mutex_);
   void mark_for_writing(PageId page);
-  void write(std::span<const PageId> pages, WriteBatch& batch);
+  std::size_t write(std::span<const PageId> pages, WriteBatch& batch);
 
   Frames& frames_;
   Evictor& evictor_;
@@ -61,6 +77,7 @@ class Merger {
   ChunkPool& chunks_;
   log::Log& log_;
   Tally& tally_;
+  Bundler bundler_;
 
   ThreadMutex hand_mutex_;
   std::vector<std::shared_ptr<Slice>> slices_ GUARDED_BY_LOCK(hand_mutex_);
@@ -69,7 +86,8 @@ class Merger {
   std::size_t slice_ GUARDED_BY_LOCK(hand_mutex_) = 0;
   std::size_t index_ GUARDED_BY_LOCK(hand_mutex_) = 0;
   std::size_t least_bytes_ GUARDED_BY_LOCK(hand_mutex_) = 1;  // Of a queue that is worth merging.
-  std::uint64_t merged_at_sample_ GUARDED_BY_LOCK(hand_mutex_) = UINT64_MAX;
+  std::size_t least_to_spill_ GUARDED_BY_LOCK(hand_mutex_) = 1;  // That a group must be worth.
+  std::uint64_t done_at_sample_ GUARDED_BY_LOCK(hand_mutex_) = UINT64_MAX;
   absl::flat_hash_set<PageId> under_way_ GUARDED_BY_LOCK(hand_mutex_);  // Chosen, and not written.
   std::minstd_rand random_ GUARDED_BY_LOCK(hand_mutex_);
 

@@ -7,6 +7,7 @@
 #include "io/batch.h"
 #include "io/memory.h"
 #include "pages/changes.h"
+#include "pages/place_reads.h"
 #include "runtime/heap.h"
 
 namespace baton::pages {
@@ -18,7 +19,23 @@ constexpr std::uint32_t kMostBlocksPassedOver = 16;  // Cheaper to read than to 
 struct Neighbour {
   PageId page;
   LocalStore::Place place;
+  std::string queue;  // What was read of it.
 };
+
+void read_queues(std::span<Neighbour> all) {
+  std::vector<Neighbour*> asked;
+  for (Neighbour& each : all) {
+    if (each.place.queue.bytes > 0) {
+      asked.push_back(&each);
+    }
+  }
+  std::ranges::sort(asked, {}, &Neighbour::page);
+  std::vector<io::Request> requests(asked.size());
+  std::ranges::transform(asked, requests.begin(), request_for_queue, &Neighbour::place);
+  io::Reads(std::move(requests), io::Need::kNow, [&](std::size_t index, std::string_view bytes) {
+    asked[index]->queue = bytes;
+  }).wait(runtime::Interruptible::kNo);
+}
 
 std::size_t count_in_first_run(std::span<const Neighbour> sorted) {
   const LocalStore::Place& first = sorted.front().place;
@@ -62,10 +79,8 @@ void read_as_one(std::span<const Neighbour> run, const io::Mapping& buffer, Take
 
 void read_side_by_side(std::span<const Neighbour> few, const io::Mapping& buffer,
                        TakeNeighbour take) {
-  std::vector<io::Request> requests;
-  for (const auto& [page, place] : few) {
-    requests.push_back({&place.slice->file().file(), place.extent.offset(), place.extent.bytes()});
-  }
+  std::vector<io::Request> requests(few.size());
+  std::ranges::transform(few, requests.begin(), request_for_page, &Neighbour::place);
   std::vector<std::string_view> read(few.size());
   io::Reads(std::move(requests), io::Need::kNow, [&](std::size_t i, std::string_view bytes) {
     char* const copy = buffer.data() + i * kPageBytes;
@@ -99,12 +114,13 @@ std::vector<PageId> read_neighbours(const LocalStore& store, std::span<const Pag
   std::ranges::sort(sorted, {}, [&](const Neighbour& each) {
     return std::pair(slice_start(each.page), each.place.extent.offset());
   });
+  read_queues(sorted);
   thread_local const io::Mapping buffer(kMostBlocksReadAsOne * io::kBlockBytes);
   std::string queue;
   const auto take = [&](const Neighbour& each, std::string_view packed) {
     const Extent extent = each.place.extent;
     if (!packed.empty() && is_intact(each.page, extent, packed) &&
-        store.queue_for(each.page, extent, queue) == LocalStore::Queue::kCopied) {
+        store.queue_for(each.page, each.place, each.queue, queue) == LocalStore::Queue::kCopied) {
       visit({each.page, extent, packed, queue});
     } else {
       passed.push_back(each.page);

@@ -11,6 +11,7 @@
 #include <array>
 #include <numeric>
 
+#include "pages/change_queues.h"
 #include "pages/shards.h"
 
 namespace baton::pages {
@@ -27,6 +28,18 @@ struct QueuedRun {
   std::size_t worth(PageId page) const {
     return is_even() ? mean() : bytes[raw(page) % kPagesInRun];
   }
+  // What spilling that page's group is worth. It writes the whole bundle again, and for the least
+  // written in all, what that frees should go as the bundle's square root.
+  std::size_t worth_spilling(PageId page) const {
+    constexpr std::size_t kPages = ChangeQueues::kGroupPages;
+    constexpr std::size_t kBytesOfAnyWrite = 1024;
+    const std::size_t first = raw(page) % kPagesInRun / kPages * kPages;
+    const auto sum = [first](const auto& all) {
+      return std::reduce(all.begin() + first, all.begin() + first + kPages);
+    };
+    const std::size_t freed = sum(bytes);
+    return freed == 0 ? 0 : 1 + 16 * freed * freed / (sum(bytes_on_disk) + kBytesOfAnyWrite);
+  }
   // The pages that are worth so much, which is at least one.
   absl::InlinedVector<PageId, kPagesInRun> pages_worth(std::size_t least_bytes) const {
     absl::InlinedVector<PageId, kPagesInRun> pages;
@@ -40,8 +53,16 @@ struct QueuedRun {
     return pages;
   }
 
+  // The same run, but with the whole length of each queue.
+  QueuedRun with_bytes_on_disk() const {
+    QueuedRun whole{.first = first, .is_stored = is_stored};
+    std::ranges::transform(bytes, bytes_on_disk, whole.bytes.begin(), std::plus());
+    return whole;
+  }
+
   PageId first{};
-  std::array<std::size_t, kPagesInRun> bytes{};
+  std::array<std::size_t, kPagesInRun> bytes{};          // In memory.
+  std::array<std::size_t, kPagesInRun> bytes_on_disk{};  // Before those, and only there.
   std::array<bool, kPagesInRun> is_stored{};
 
  private:

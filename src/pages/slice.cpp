@@ -39,7 +39,8 @@ Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot
             root.map.empty() ? SliceFile::Age::kNew : SliceFile::Age::kStored),
       root_(std::move(root)),
       map_(pages_in_slice(first)),
-      queues_(chunks, pages_in_slice(first)) {
+      queues_(chunks, pages_in_slice(first)),
+      bundles_(pages_in_slice(first)) {
   load(chunks);
   // How many it had is not stored, so all gaps beyond the usual slack count as pages lost.
   const std::uint32_t length = file_.bytes() / io::kBlockBytes;
@@ -62,6 +63,12 @@ bool Slice::was_recovered(std::size_t index, Lsn position) const {
 Extent Slice::find(PageId page) const {
   const std::scoped_lock lock(mutex_);
   return index_of(page) < map_.size() ? map_[index_of(page)] : Extent{};
+}
+
+std::pair<Extent, StoredQueue> Slice::find_with_queue(PageId page) const {
+  const std::size_t index = index_of(page);
+  const std::scoped_lock lock(mutex_);
+  return {index < map_.size() ? map_[index] : Extent{}, bundles_.on_disk(index)};
 }
 
 std::optional<PageId> Slice::first_stored_from(PageId page) const {
@@ -92,11 +99,14 @@ std::uint64_t Slice::live_bytes() const {
   return std::uint64_t{file_.count_live()} * io::kBlockBytes;
 }
 
-bool Slice::copy_queue(PageId page, Extent extent, std::string& list) const {
+std::optional<StoredQueue> Slice::copy_queue(PageId page, Extent extent, std::string& list) const {
   const std::size_t index = index_of(page);
   const std::scoped_lock lock(mutex_);
   queues_.copy(index, list);
-  return extent == (index < map_.size() ? map_[index] : Extent{});
+  if (extent != (index < map_.size() ? map_[index] : Extent{})) {
+    return std::nullopt;
+  }
+  return bundles_.on_disk(index);
 }
 
 // A page's room bounds what can come before its next load, so the queue will take them all.
@@ -159,7 +169,7 @@ std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
     return std::nullopt;
   }
   has_new_changes_ = true;
-  return queues_.bytes(index);
+  return bundles_.bytes_on_disk(index) + queues_.bytes(index);
 }
 
 void Slice::settle(PageId page, Extent extent, Lsn position) {
@@ -174,6 +184,7 @@ void Slice::settle(PageId page, Extent extent, Lsn position) {
 
 void Slice::drop_queue(std::size_t index) {
   queues_.clear(index);
+  has_new_changes_ = bundles_.drop(index) || has_new_changes_;
   if (!settled_.empty()) {
     settled_[index] = false;
   }
@@ -181,7 +192,8 @@ void Slice::drop_queue(std::size_t index) {
 
 bool Slice::copy_queue_if_settled(PageId page, Lsn position, std::string& list) const {
   const std::scoped_lock lock(mutex_);
-  if (settled_.empty() || !settled_[index_of(page)] || settled_through_ > position) {
+  if (settled_.empty() || !settled_[index_of(page)] || settled_through_ > position ||
+      bundles_.bytes_on_disk(index_of(page)) > 0) {
     return false;
   }
   list.clear();
@@ -195,6 +207,9 @@ void Slice::replace_queue(PageId page, Extent extent, std::string_view old, std:
   const std::scoped_lock lock(mutex_);
   queues_.copy(index, found);
   if (map_[index] == extent && found == old) {
+    if (bundles_.bytes_copied(index) > 0) {  // `list` stands for that too.
+      bundles_.drop(index);
+    }
     queues_.clear(index);
     queues_.add(index, list, ChunkPool::Force::kYes);
     has_new_changes_ = true;
@@ -203,7 +218,12 @@ void Slice::replace_queue(PageId page, Extent extent, std::string_view old, std:
 
 Slice::Queued Slice::queued() const {
   const std::scoped_lock lock(mutex_);
-  return {queues_.total_bytes(), queues_.count(), stored_pages_};
+  return {queues_.total_bytes(), queues_.count(), stored_pages_, bundles_.total_on_disk()};
+}
+
+bool Slice::has_had_bundles() const {
+  const std::scoped_lock lock(mutex_);
+  return bundles_.end() > 0;
 }
 
 QueuedRun Slice::queued_run(std::size_t index) const {
@@ -212,6 +232,7 @@ QueuedRun Slice::queued_run(std::size_t index) const {
   const std::scoped_lock lock(mutex_);
   for (std::size_t each = 0; each < kPagesInRun && first + each < map_.size(); ++each) {
     run.bytes[each] = queues_.bytes(first + each);
+    run.bytes_on_disk[each] = bundles_.bytes_on_disk(first + each);
     run.is_stored[each] = run.bytes[each] > 0 || map_[first + each].sectors > 0;
   }
   return run;

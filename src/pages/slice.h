@@ -3,7 +3,8 @@
 //
 // A page is never overwritten: each write takes free blocks and changes the map in memory. A
 // checkpoint stores the map's changed entries in the same way, and with them what has been queued
-// since the last one, as pages of a journal. Its file names them all (slice_checkpoint.cpp).
+// since the last one, as pages of a journal. Its file names them all (slice_checkpoint.cpp). A
+// queue's older changes may be in a bundle instead, which the journal names (slice_bundles.cpp).
 //
 // Invariant: a page's queue follows exactly the stored page that the map names. Writing the page
 // empties the queue in the same step, and the journal names each queue's page by its checksum.
@@ -26,6 +27,7 @@
 #include <vector>
 
 #include "base/spinning_mutex.h"
+#include "pages/bundles.h"
 #include "pages/change_queues.h"
 #include "pages/extent.h"
 #include "pages/queued_run.h"
@@ -72,6 +74,8 @@ class Slice {
   void load_queues(const ChunkPool& chunks, std::size_t most_bytes) WITHOUT_LOCK_CHECKS;
 
   Extent find(PageId page) const;
+  // With the part of its queue that has to be read too.
+  std::pair<Extent, StoredQueue> find_with_queue(PageId page) const;
   std::optional<PageId> first_stored_from(PageId page) const;
   struct Stored {
     PageId page;
@@ -79,8 +83,9 @@ class Slice {
   };
   std::vector<Stored> list_stored() const;
   std::uint64_t live_bytes() const;
-  // Appends the page's queue. Returns false if the page is no longer at that extent.
-  bool copy_queue(PageId page, Extent extent, std::string& list) const;
+  // Appends what memory has of the page's queue, and gives the part that comes before that. Gives
+  // nothing if the page is no longer at that extent.
+  std::optional<StoredQueue> copy_queue(PageId page, Extent extent, std::string& list) const;
   // Returns the queue's new length, or zero if it had those changes already. Gives nothing if the
   // page is not stored or there is no room.
   std::optional<std::size_t> queue(PageId page, std::string_view list, ChunkPool::Force force);
@@ -90,7 +95,7 @@ class Slice {
   void hold_unsaved(PageId page, std::string list);
   void copy_unsaved(PageId page, std::string& list) const;
   void queue_saved(Lsn saved);
-  // Does nothing unless the page is still at that extent, with the queue `old`.
+  // Does nothing unless the page is still at that extent, with the queue `old` in memory.
   void replace_queue(PageId page, Extent extent, std::string_view old, std::string_view list);
   void write(std::span<const PageId> pages, std::span<Extent> extents, const char* packed);
   // These are for a stored page. It becomes absent, or fails every read, until it is written again.
@@ -100,13 +105,14 @@ class Slice {
   // A backup notes each page that it has read, with its position before its queue, so that the next
   // need not read it. Writing the page forgets that, and so does a restart.
   void settle(PageId page, Extent extent, Lsn position);
-  // If the queue is known to have all the page's changes after the position, it replaces `list`.
+  // If memory is known to have all the page's changes after the position, they replace `list`.
   bool copy_queue_if_settled(PageId page, Lsn position, std::string& list) const;
 
   struct Queued {
     std::uint64_t bytes = 0;
     std::uint64_t pages = 0;
-    std::uint64_t stored_pages = 0;  // With or without a queue.
+    std::uint64_t stored_pages = 0;   // With or without a queue.
+    std::uint64_t bytes_on_disk = 0;  // And only there. The first two are of what memory has.
   };
   Queued queued() const;
   // Of the run that has the page at that index.
@@ -115,6 +121,29 @@ class Slice {
   // index that it reached.
   std::size_t list_queued(std::size_t index, std::size_t end, std::size_t most,
                           std::vector<PageId>& found) const;
+
+  // What to do with the queues of a group of neighbours.
+  enum class Bundling : std::uint8_t {
+    kSpill,  // Add them to its bundle, and free their memory.
+    kStore,  // Add them to it. If memory had all of them, it keeps them.
+    kMove,   // The same, but write the bundle again even if it gains nothing.
+    kLoad,   // Copy the bundle into memory.
+  };
+  static constexpr std::size_t kGroupsAtOnce = 64;
+  // Gives the first indexes of so many groups for which that would do something, from `next` on,
+  // and moves that past them.
+  std::vector<std::size_t> list_groups(std::size_t& next, std::size_t most, Bundling how) const;
+  struct Bundled {
+    std::size_t groups = 0;
+    std::uint64_t bytes_written = 0;
+  };
+  // Blocks, and fails as write() does. It passes over a group whose bundle is damaged, or one of
+  // whose pages is written meanwhile. The slice must be loaded.
+  Bundled bundle(std::span<const std::size_t> groups, Bundling how);
+  // Whether a checkpoint may name any, so that earlier formats will not do.
+  bool has_had_bundles() const;
+  // What a start would read of the journal.
+  std::uint64_t journal_bytes() const { return journal_bytes_; }
 
   // The most that a checkpoint may do to the journal. After kNothing the log must still be replayed
   // from the last checkpoint's position.
@@ -128,7 +157,8 @@ class Slice {
   bool has_changed() const;
   const SliceRoot& root() const { return root_; }
   void end_checkpoint();
-  // Whether a copy of the root's pages is damaged. If so, the next checkpoint stores them all anew.
+  // Whether a copy of the root's pages is damaged, or a bundle that memory has too. If so, the next
+  // checkpoint has them all anew.
   bool check_own_pages();
   // The next checkpoint's journal has nothing of the queues that are gone.
   void renew_journal() { renews_journal_ = true; }
@@ -154,6 +184,8 @@ class Slice {
     std::string list;
   };
 
+  struct Regrouping;
+
   std::size_t index_of(PageId page) const { return raw(page) - raw(first_); }
   PageId own_page_id(std::uint64_t kind, std::size_t index) const;
   bool read_copy(PageId id, Extent extent, char* out) const;
@@ -165,7 +197,14 @@ class Slice {
   void load(const ChunkPool& chunks) WITHOUT_LOCK_CHECKS;
   void load_map() WITHOUT_LOCK_CHECKS;
   void unfold_journal() WITHOUT_LOCK_CHECKS;
+  void load_bundle(std::size_t first, ByteReader& from, std::size_t start) WITHOUT_LOCK_CHECKS;
+  void count_journal();
   bool write_journal(bool may_renew);
+  std::vector<Regrouping> begin_regrouping(std::span<const std::size_t> groups) const;
+  void read_bundles(std::span<Regrouping> all, bool those_in_memory) const;
+  bool end_regrouping(const Regrouping& each);
+  bool mend_bundles();
+  bool move_bundles_down();
   void fold_journal();
   void pin_map(BlockAllocator& blocks) const;
   bool move_pages_down();
@@ -174,6 +213,8 @@ class Slice {
   template <typename Choose>
   void queue_unsaved_if(const Choose& choose) REQUIRES_LOCK(mutex_);
   void renew_own_pages() REQUIRES_LOCK(mutex_);
+  void add_to_journal(std::size_t first, bool renews, std::string& stream) REQUIRES_LOCK(mutex_);
+  std::uint64_t bytes_to_journal() const REQUIRES_SHARED_LOCK(mutex_);
   bool is_journal_wasteful() const REQUIRES_SHARED_LOCK(mutex_);
   bool is_worth_storing_map() const REQUIRES_SHARED_LOCK(mutex_);
   std::string list_amendments() REQUIRES_LOCK(mutex_);
@@ -184,15 +225,19 @@ class Slice {
   bool has_lost_many_pages() const REQUIRES_SHARED_LOCK(mutex_);
   bool has_gaps() const REQUIRES_SHARED_LOCK(mutex_);
   bool has_moved_enough() const REQUIRES_LOCK(mutex_);
-  std::vector<Stored> close_emptiest_regions() REQUIRES_SHARED_LOCK(mutex_);
+  std::vector<Stored> close_emptiest_regions(std::vector<std::size_t>& groups)
+      REQUIRES_SHARED_LOCK(mutex_);
 
   const PageId first_;
   SliceFile file_;
-  std::size_t loaded_end_ = 0;  // Fixed before the slice is shared.
+  std::size_t loaded_end_ = 0;  // These two are fixed before the slice is shared.
+  bool has_loaded_bundles_ = false;
   // These are used only by the checkpointing thread.
   SliceRoot root_;
-  std::atomic<bool> renews_journal_ = false;  // Any thread may look.
-  std::vector<Index> last_amended_;           // By the last page of amendments.
+  std::atomic<bool> renews_journal_ = false;      // Any thread may look.
+  std::atomic<std::uint64_t> journal_bytes_ = 0;  // Here too.
+  std::size_t next_group_to_move_ = 0;            // In shrinking.
+  std::vector<Index> last_amended_;               // By the last page of amendments.
   std::set<std::size_t> unmovable_;  // The pages that could not be read since it began to shrink.
 
   // Never held across I/O, so a fiber may take it.
@@ -207,6 +252,7 @@ class Slice {
   bool renews_map_ GUARDED_BY_LOCK(mutex_) = false;             // In place of listing those.
   std::size_t stored_pages_ GUARDED_BY_LOCK(mutex_) = 0;
   ChangeQueues queues_ GUARDED_BY_LOCK(mutex_);
+  Bundles bundles_ GUARDED_BY_LOCK(mutex_);
   bool has_new_changes_ GUARDED_BY_LOCK(mutex_) = false;  // Since the journal was last written.
   std::uint64_t added_at_journal_ GUARDED_BY_LOCK(mutex_) = 0;  // To the queues, by then.
   Lsn last_recovered_{};  // The last position that the journal had.

@@ -3,8 +3,11 @@
 //
 // The journal's pages make one stream of items. An item is a page's index plus one, the checksum of
 // the stored page, how many bytes of its queue came before, and the sized bytes that follow those.
-// A zero pads the stream to the end of a page. A page of amendments is their number, and then each
-// one's index and extent.
+// A page's piece of a bundle is not counted or listed there. A bundle's item starts with its first
+// page's index plus one, beyond the slice's pages. Then come whether the group's queues begin
+// again, and the bundle. A zero pads the stream to the end of a page.
+//
+// A page of amendments is their number, and then each one's index and extent.
 
 #include <spdlog/spdlog.h>
 
@@ -155,7 +158,7 @@ bool Slice::check_own_pages() {
     const std::scoped_lock lock(mutex_);
     renew_own_pages();
   }
-  return !sound;
+  return mend_bundles() || !sound;
 }
 
 // ---- Loading ----
@@ -174,12 +177,22 @@ void Slice::load(const ChunkPool& chunks) {
     std::ranges::for_each(map_, mark_live);
     std::ranges::for_each(root_.journal | std::views::join, mark_live);
     std::ranges::for_each(root_.folds | std::views::join, mark_live);
+    for (std::size_t first = 0; first < bundles_.end(); first += ChangeQueues::kGroupPages) {
+      mark_live(bundles_.of(first).extent);
+    }
     blocks.begin_checkpoint();
     pin_map(blocks);
   });
+  for (std::size_t index = 0; index < bundles_.end(); ++index) {
+    if (index >= map_.size() ||
+        map_[index].sectors == 0) {  // It went after the journal was written.
+      drop_queue(index);
+    }
+  }
   if (renews_journal_) {
     renew_own_pages();
   }
+  count_journal();
 }
 
 // A map of version 1 is converted in memory, and the next checkpoint stores all of it anew.
@@ -213,6 +226,19 @@ void Slice::unfold_journal() {
   root_.journal.insert(root_.journal.begin(), folded.begin(), folded.end());
 }
 
+// Only the first load takes the bundle, since pages may have been written before a later one.
+void Slice::load_bundle(std::size_t first, ByteReader& from, std::size_t start) {
+  const bool begins_again = from.fixed<bool>();
+  const Bundle bundle = Bundle::read(from);
+  if (!has_loaded_bundles_) {
+    bundles_.load(first, bundle);
+  }
+  for (std::size_t index = std::max(first, start);
+       begins_again && index < first + ChangeQueues::kGroupPages; ++index) {
+    queues_.clear(index);
+  }
+}
+
 void Slice::load_queues(const ChunkPool& chunks, std::size_t most_bytes) {
   const std::size_t start = std::exchange(loaded_end_, pages_in_slice(first_));
   const auto leave_last_pages_out = [&]() WITHOUT_LOCK_CHECKS {
@@ -230,6 +256,9 @@ void Slice::load_queues(const ChunkPool& chunks, std::size_t most_bytes) {
       return;
     }
     const std::size_t index = number - 1;
+    if (index >= pages_in_slice(first_)) {
+      return load_bundle(index - pages_in_slice(first_), from, start);
+    }
     const auto checksum = from.fixed<std::uint32_t>();
     const std::size_t before = from.varint();
     const std::string_view list = from.sized();
@@ -265,27 +294,38 @@ void Slice::load_queues(const ChunkPool& chunks, std::size_t most_bytes) {
   }
   queues_.end_load();
   added_at_journal_ = queues_.added_bytes();
+  has_loaded_bundles_ = true;
 }
 
 // ---- Storing ----
 
-// Once most of it is about pages that have been written since, or is the padding of short writes.
-bool Slice::is_journal_wasteful() const {
+void Slice::count_journal() {
   std::uint64_t bytes = 0;
   for (const Twins& twins : root_.journal) {
     bytes += std::max<std::uint64_t>(twins[0].bytes(), io::kBlockBytes);
   }
-  const double wanted = (1 + stagger(first_)) * static_cast<double>(queues_.total_bytes());
-  return bytes >
-         static_cast<std::uint64_t>(wanted) + (queues_.count() > 0 ? kSmallJournalBytes : 0);
+  journal_bytes_ = bytes;
+}
+
+// About what a journal that began again would have.
+std::uint64_t Slice::bytes_to_journal() const {
+  return queues_.total_bytes() - bundles_.total_copied() + bundles_.count() * Bundle::kJournalBytes;
+}
+
+// Once most of it is about pages that have been written since, or is the padding of short writes.
+bool Slice::is_journal_wasteful() const {
+  const double wanted = (1 + stagger(first_)) * static_cast<double>(bytes_to_journal());
+  return journal_bytes_ >
+         static_cast<std::uint64_t>(wanted) + (bytes_to_journal() > 0 ? kSmallJournalBytes : 0);
 }
 
 Slice::Journaling Slice::fit_journal(std::uint64_t& spare_bytes) {
   constexpr std::uint64_t kItemHeadBytes = 10;
   std::unique_lock lock(mutex_);
   const bool renews = renews_journal_ || is_journal_wasteful();
-  const std::uint64_t all = queues_.total_bytes();
-  const std::uint64_t added = std::min(queues_.added_bytes() - added_at_journal_, all);
+  const std::uint64_t all = bytes_to_journal();
+  const std::uint64_t added = std::min(queues_.added_bytes() - added_at_journal_, all) +
+                              bundles_.count_news() * Bundle::kJournalBytes;
   const std::uint64_t heads = kItemHeadBytes * queues_.count();
   lock.unlock();
   const auto has_room = [&](std::uint64_t bytes) {
@@ -297,39 +337,64 @@ Slice::Journaling Slice::fit_journal(std::uint64_t& spare_bytes) {
   return has_room(added) ? Journaling::kAppend : Journaling::kNothing;
 }
 
+void Slice::add_to_journal(std::size_t first, bool renews, std::string& stream) {
+  using News = Bundles::News;
+  const News news = bundles_.take_news(first);
+  const bool begins_again = renews || news == News::kReplaced;
+  if (renews ? bundles_.of(first).live != 0 : news != News::kNone) {
+    ByteWriter to(stream);
+    bundles_.of(first).write(to.varint(pages_in_slice(first_) + first + 1).fixed(begins_again));
+  }
+  const auto add_item = [&](std::size_t index, std::size_t before, std::string_view list)
+                            REQUIRES_LOCK(mutex_) {
+                              const std::size_t bundled = bundles_.bytes_copied(index);
+                              list.remove_prefix(bundled - std::min(bundled, before));
+                              if (!list.empty()) {
+                                ByteWriter to(stream);
+                                to.varint(index + 1).fixed(map_[index].checksum);
+                                to.varint(before - std::min(bundled, before)).sized(list);
+                              }
+                            };
+  queues_.store(first, begins_again ? ChangeQueues::Part::kAll : ChangeQueues::Part::kNew,
+                add_item);
+}
+
 // Adds what has been queued since the last call, or starts again.
 bool Slice::write_journal(bool may_renew) {
   std::unique_lock lock(mutex_);
-  const bool renews = may_renew && (renews_journal_.exchange(false) || is_journal_wasteful());
+  const bool renews = may_renew && (renews_journal_ || is_journal_wasteful());
+  if (renews) {
+    journal_bytes_ = 0;
+    renews_journal_ = false;
+  }
   added_at_journal_ = queues_.added_bytes();
   if (!std::exchange(has_new_changes_, false) && !renews) {
     return false;
   }
-  if (renews) {
-    file_.with_blocks([this](BlockAllocator& blocks) WITHOUT_LOCK_CHECKS {
-      for (std::vector<Twins>* pages : {&root_.journal, &root_.folds}) {
-        for (const Extent extent : *pages | std::views::join) {
-          most_live_blocks_ -= std::min(most_live_blocks_, extent.sectors / kSectorsInBlock);
-          blocks.free(extent);
-        }
-        pages->clear();
-      }
-    });
+  std::vector<Extent> unused = bundles_.take_retired();
+  for (std::vector<Twins>* pages : {&root_.journal, &root_.folds}) {
+    if (renews) {
+      std::ranges::copy(*pages | std::views::join, std::back_inserter(unused));
+      pages->clear();
+    }
   }
-  using Part = ChangeQueues::Part;
+  // The last checkpoint still pins those that it names.
+  file_.with_blocks([&](BlockAllocator& blocks) WITHOUT_LOCK_CHECKS {
+    const std::uint32_t before = blocks.count_live();
+    std::ranges::for_each(unused, [&](Extent extent) { blocks.free(extent); });
+    most_live_blocks_ -= std::min(most_live_blocks_, before - blocks.count_live());
+  });
   // Fresh memory would take page faults under the lock, and giving it back interrupts every core.
   thread_local std::string stream;
   stream.clear();
-  const auto add_item = [&](std::size_t index, std::size_t before,
-                            std::string_view list) REQUIRES_LOCK(mutex_) {
-    ByteWriter(stream).varint(index + 1).fixed(map_[index].checksum).varint(before).sized(list);
-  };
-  for (std::size_t index = 0; index < queues_.end() || !stream.empty(); lock.lock()) {
-    for (const std::size_t end = std::min(index + kPagesInOneLook, queues_.end()); index < end;
+  const auto last = [this]()
+                        REQUIRES_LOCK(mutex_) { return std::max(queues_.end(), bundles_.end()); };
+  for (std::size_t index = 0; index < last() || !stream.empty(); lock.lock()) {
+    for (const std::size_t end = std::min(index + kPagesInOneLook, last()); index < end;
          index += ChangeQueues::kGroupPages) {
-      queues_.store(index, renews ? Part::kAll : Part::kNew, add_item);
+      add_to_journal(index, renews, stream);
     }
-    const bool is_last = index >= queues_.end();
+    const bool is_last = index >= last();
     lock.unlock();
     if (is_last || stream.size() >= kJournalBytesInOneWrite) {
       append_own_pages(kJournalPage, stream, root_.journal);
@@ -338,6 +403,7 @@ bool Slice::write_journal(bool may_renew) {
   }
   lock.unlock();
   fold_journal();
+  count_journal();
   return true;
 }
 

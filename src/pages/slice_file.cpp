@@ -145,15 +145,14 @@ std::uint64_t SliceFile::bytes() const {
   return bytes_;
 }
 
-std::string SliceFile::read(Extent extent) const {
-  if (extent.sectors == 0) {
+std::string SliceFile::read(std::uint64_t offset, std::size_t bytes) const {
+  if (bytes == 0) {
     return {};
   }
   alignas(kBlockBytes) std::array<char, kPageBytes + kBlockBytes> blocks;
-  const std::uint64_t start = io::round_down_to_block(extent.offset());
-  file_->read(start,
-              std::span(blocks).first(std::uint64_t{extent.end_block()} * kBlockBytes - start));
-  return {&blocks[extent.offset() - start], extent.bytes()};
+  const std::uint64_t start = io::round_down_to_block(offset);
+  file_->read(start, std::span(blocks).first(io::round_up_to_block(offset + bytes) - start));
+  return {&blocks[offset - start], bytes};
 }
 
 void SliceFile::grow_to(std::uint32_t blocks) {

@@ -31,7 +31,9 @@ class SliceFile {
   bool is_disk_full() const { return !disk_.allows(io::DiskUse::kSlack); }
   bool can_fill_gaps() const { return can_fill_gaps_; }
 
-  std::string read(Extent extent) const;
+  // These block. The second gives at most a page's bytes.
+  std::string read(Extent extent) const { return read(extent.offset(), extent.bytes()); }
+  std::string read(std::uint64_t offset, std::size_t bytes) const;
   // Chooses each extent's first sector and marks it live. They lie one after another in `packed`.
   // If it throws, none is live. With kOwnBlocks they share no block with what was written before.
   // Given their pages, in order, it tries to keep those of one run (shards.h) together.

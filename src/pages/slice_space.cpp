@@ -55,6 +55,7 @@ void Slice::end_checkpoint() {
     most_live_blocks_ = file_.count_live();
     shrinking_ = Shrinking::kMoving;
     unmovable_.clear();
+    next_group_to_move_ = 0;
   }
 }
 
@@ -95,12 +96,27 @@ bool Slice::move_pages_down() {
   }
   lock.unlock();
   // Pages that fit no gap make the file longer, which must not take the checkpoint's last room.
-  if (movers.empty() || !io::try_without_waiting([&] { move_pages(std::move(movers)); })) {
+  if (movers.empty() ? !move_bundles_down()
+                     : !io::try_without_waiting([&] { move_pages(std::move(movers)); })) {
     lock.lock();
     renew_own_pages();  // They move too.
     shrinking_ = Shrinking::kMoved;
   }
   return true;
+}
+
+// Returns false once there are no more, or there is no room.
+bool Slice::move_bundles_down() {
+  const std::uint32_t limit = file_.limit();
+  std::vector<std::size_t> groups;
+  for (const std::scoped_lock lock(mutex_);
+       next_group_to_move_ < bundles_.end() && groups.size() < kGroupsAtOnce;
+       next_group_to_move_ += ChangeQueues::kGroupPages) {
+    if (bundles_.of(next_group_to_move_).extent.end_block() > limit) {
+      groups.push_back(next_group_to_move_);
+    }
+  }
+  return !groups.empty() && io::try_without_waiting([&] { bundle(groups, Bundling::kMove); });
 }
 
 bool Slice::compact_a_little() {
@@ -109,7 +125,7 @@ bool Slice::compact_a_little() {
     return false;
   }
   // The journal's two copies each come to take up to three times the queues, and are then renewed.
-  const std::uint64_t for_journal = 6 * queues_.total_bytes() / io::kBlockBytes;
+  const std::uint64_t for_journal = 6 * bytes_to_journal() / io::kBlockBytes;
   const bool is_scattered =
       file_.with_blocks([&](const BlockAllocator& blocks) WITHOUT_LOCK_CHECKS {
         const std::int64_t live = blocks.live_bytes() / kSectorBytes;
@@ -124,16 +140,22 @@ bool Slice::compact_a_little() {
   if (!is_scattered || sectors_to_move_ <= 0 || file_.can_fill_gaps()) {
     return false;
   }
-  std::vector<Stored> movers = close_emptiest_regions();
-  if (movers.empty()) {
+  std::vector<std::size_t> groups;
+  std::vector<Stored> movers = close_emptiest_regions(groups);
+  if (movers.empty() && groups.empty()) {
     sectors_to_move_ = -std::int64_t{kRegionsEmptiedInOneStep * kRegionSectors};
     return false;
   }
   for (const Stored& mover : movers) {
     sectors_moved_ += mover.extent.sectors;
   }
+  for (const std::size_t first : groups) {
+    sectors_moved_ += bundles_.of(first).extent.sectors;
+    sectors_to_move_ -= bundles_.of(first).extent.sectors;
+  }
   lock.unlock();
   move_pages(std::move(movers));
+  bundle(groups, Bundling::kMove);
   return true;
 }
 
@@ -141,18 +163,23 @@ bool Slice::has_moved_enough() const {
   return sectors_moved_ > file_.count_live() * kSectorsInBlock / kMovedShareDivisor;
 }
 
-// It passes over those with anything else in them, such as the journal.
-std::vector<Slice::Stored> Slice::close_emptiest_regions() {
+// Gives their pages, and the groups whose bundles they have. It passes over those with anything
+// else in them, such as the journal.
+std::vector<Slice::Stored> Slice::close_emptiest_regions(std::vector<std::size_t>& groups) {
   const std::vector<std::uint32_t> live =
       file_.with_blocks(std::mem_fn(&BlockAllocator::count_live_sectors));
   std::vector<std::uint32_t> movable(live.size() + 1);
-  for (const Extent extent : map_) {
+  const auto count_movable = [&](Extent extent) {
     if (const std::size_t region = extent.first_sector / kRegionSectors; extent.sectors > 0) {
       const std::uint32_t here = std::min<std::uint32_t>(
           extent.sectors, kRegionSectors - extent.first_sector % kRegionSectors);
       movable[region] += here;
       movable[region + 1] += extent.sectors - here;
     }
+  };
+  std::ranges::for_each(map_, count_movable);
+  for (std::size_t first = 0; first < bundles_.end(); first += ChangeQueues::kGroupPages) {
+    count_movable(bundles_.of(first).extent);
   }
   for (const std::size_t index : unmovable_) {
     if (map_[index].sectors > 0) {
@@ -176,12 +203,17 @@ std::vector<Slice::Stored> Slice::close_emptiest_regions() {
     is_chosen[region] = true;
     file_.with_blocks([&](BlockAllocator& blocks) { blocks.close_region(region); });
   }
+  const auto moves = [&](Extent extent) {
+    return extent.sectors > 0 &&
+           (is_chosen[extent.first_sector / kRegionSectors] || is_chosen[last_region_of(extent)]);
+  };
   std::vector<Stored> movers;
   for (std::size_t index = 0; index < map_.size(); ++index) {
-    if (const Extent extent = map_[index];
-        extent.sectors > 0 &&
-        (is_chosen[extent.first_sector / kRegionSectors] || is_chosen[last_region_of(extent)])) {
-      movers.push_back({PageId{raw(first_) + index}, extent});
+    if (moves(map_[index])) {
+      movers.push_back({PageId{raw(first_) + index}, map_[index]});
+    }
+    if (index % ChangeQueues::kGroupPages == 0 && moves(bundles_.of(index).extent)) {
+      groups.push_back(index);
     }
   }
   return movers;

@@ -76,7 +76,7 @@ Storage::Storage(const StorageOptions& options)
       room_(options, frames_, evictor_, chunks_, log_, tally_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
-      merger_(frames_, evictor_, pool_, local_, store_, chunks_, log_, tally_),
+      merger_(frames_, evictor_, pool_, local_, store_, chunks_, log_, tally_, options),
       warmer_(frames_, pool_, local_, log_, tally_, options),
       checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
   local_.take_room_for_maps_from(frames_);

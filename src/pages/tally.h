@@ -44,6 +44,8 @@ struct Tally {
             {"page_bytes_borrowed", bytes_borrowed},
             {"pages_merged", merges},
             {"pages_passed", pages_passed},
+            {"stored_queues_read", queues_read},
+            {"stored_queue_bytes_written", bundle_bytes_written},
             {"unread_inserts", unread_changes},
             {"page_reads_spared", spared_reads},
             {"pages_packed", pages_packed},
@@ -75,6 +77,8 @@ struct Tally {
   Count parts_completed = 0;
   Count bytes_borrowed = 0;  // Of pages and excerpts that a reader came for.
   Count merges = 0;
+  Count queues_read = 0;  // Misses that had to read a piece of a bundle too.
+  Count bundle_bytes_written = 0;
   Count pages_packed = 0;  // These two are changes of form within the pool.
   Count pages_unpacked = 0;
   Count bytes_queued = 0;

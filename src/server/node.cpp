@@ -294,6 +294,8 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
   // Lets small tests meet packed leaves and stripes. Off, since it packs a leaf at nearly every use
   // (journal/column-chunks.md).
   const bool always_packs = ::secure_getenv("BATON_DEBUG_PACKING") != nullptr;
+  // The same for stored queues, which it rewrites all the time (journal/stored-queues.md).
+  const bool spills = ::secure_getenv("BATON_DEBUG_SPILLING") != nullptr;
   return {
       .storage = {.dir = config.data_dir,
                   .log_home = config.log_dir,
@@ -302,7 +304,8 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
                   .remembers_hot_pages = true,
                   .disk = &disk,
                   .packing = always_packs ? pages::Packing::kAlways : pages::Packing::kWhenShort,
-                  .evicts_eagerly = ::secure_getenv("BATON_DEBUG_EVICTION") != nullptr},
+                  .evicts_eagerly = ::secure_getenv("BATON_DEBUG_EVICTION") != nullptr,
+                  .spilling = spills ? pages::Spilling::kAtRandom : pages::Spilling::kWhenItPays},
       .retention_bytes = config.retention_bytes,
       .slot_log_bytes = config.slot_retention_bytes,
       .history = history_of(config)};

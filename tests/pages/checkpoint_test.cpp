@@ -10,6 +10,7 @@ namespace {
 using namespace test;
 
 constexpr int kFirstSeedWithLargeSectors = 1000;
+constexpr int kFirstSeedWithBundles = 2000;
 
 class PowerCut : public testing::TestWithParam<int> {};
 
@@ -17,12 +18,14 @@ TEST_P(PowerCut, RecoveryRebuildsEveryPageFromAPrefixOfTheLog) {
   std::mt19937_64 random(GetParam());
   std::array workloads{Workload(random()), Workload(random())};
   auto disk = std::make_unique<SimDisk>();
-  disk->set_large_sectors(GetParam() >= kFirstSeedWithLargeSectors);
+  disk->set_large_sectors(GetParam() / kFirstSeedWithLargeSectors == 1);
+  const bool has_bundles = GetParam() >= kFirstSeedWithBundles;
   std::array<Lsn, workloads.size()> acknowledged{};
   for (int round = 0; round < 8 && !HasFailure(); ++round) {
     StorageOptions options = tiny_storage(*disk);
     options.checkpoint_log_bytes = 4096 << random() % 4;
     options.memory_bytes = random() % 2 == 0 ? 0 : 8 << 20;
+    options.spilling = has_bundles ? Spilling::kAtRandom : options.spilling;
     disk->plan_power_cut(static_cast<int>(random() % (round % 3 == 0 ? 30 : 900)), random());
     {
       Counters counters(options);
@@ -41,8 +44,14 @@ TEST_P(PowerCut, RecoveryRebuildsEveryPageFromAPrefixOfTheLog) {
       threads.reserve(workloads.size());
       for (std::size_t each = 0; each < workloads.size(); ++each) {
         threads.emplace_back([&, each] {
-          while (!disk->power_was_cut()) {
+          for (int steps = 0; !disk->power_was_cut();) {
             workloads[each].add(counters);
+            if (const auto slices = counters.storage.local().tree_slices();
+                has_bundles && !slices.empty() && ++steps % 4 == 0) {
+              const auto how = static_cast<Slice::Bundling>(steps / 4 % 4);
+              std::size_t next = 0;
+              slices[0]->bundle(slices[0]->list_groups(next, Slice::kGroupsAtOnce, how), how);
+            }
             const Lsn position = workloads[each].add(counters);
             log.wait_saved(position, kNever, kUninterrupted);
             acknowledged[each] = disk->power_was_cut() ? acknowledged[each] : position;
@@ -55,6 +64,8 @@ TEST_P(PowerCut, RecoveryRebuildsEveryPageFromAPrefixOfTheLog) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PowerCut, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(Bundles, PowerCut,
+                         testing::Range(kFirstSeedWithBundles, kFirstSeedWithBundles + 8));
 INSTANTIATE_TEST_SUITE_P(LargeSectors, PowerCut,
                          testing::Range(kFirstSeedWithLargeSectors,
                                         kFirstSeedWithLargeSectors + 3));

@@ -146,12 +146,12 @@ TEST_F(StoredPages, AMissingLogIsRefused) {
 
 TEST_F(StoredPages, ANewerFormatIsRefusedUntouched) {
   for (const std::string& file : {slice, std::string("/node/checkpoint")}) {
-    change_version(disk, file, +1);
+    change_version(disk, file, +2);  // With no bundles, a checkpoint is of the last but one.
     disk.plan_power_cut(0, 0);
     EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kFeatureNotSupported));
     EXPECT_FALSE(disk.power_was_cut()) << "something was written";
     disk.plan_power_cut(-1, 0);
-    change_version(disk, file, -1);
+    change_version(disk, file, -2);
   }
   EXPECT_NO_THROW(open());
 }

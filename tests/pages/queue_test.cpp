@@ -221,7 +221,7 @@ TEST_F(StoredQueues, AJournalThatTakesSeveralReadsGivesEveryQueueBack) {
   EXPECT_EQ(reopened.chunks.used_bytes(), store_.chunks.used_bytes());
   for (const auto& [page, queue] : queues) {
     std::string found;
-    reopened.queue_for(page, reopened.locate(page).extent, found);
+    reopened.queue_for(page, reopened.locate(page), {}, found);
     ASSERT_TRUE(found == queue) << raw(page);
   }
 }

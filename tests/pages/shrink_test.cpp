@@ -137,7 +137,7 @@ TEST_F(Shrink, APageWhoseOldPlaceIsUsedAgainMeanwhileIsNotCalledDamaged) {
 }
 
 TEST_F(Shrink, APageThatCannotBeReadStaysWhereItIs) {
-  const auto [slice, extent] = store_.locate(PageId{kPages - 1});
+  const auto [slice, extent, queue] = store_.locate(PageId{kPages - 1});
   disk_.set_unreadable(slice->file().path(), extent.offset());
   shrink([] {});
   disk_.set_unreadable(slice->file().path(), std::nullopt);
@@ -145,7 +145,7 @@ TEST_F(Shrink, APageThatCannotBeReadStaysWhereItIs) {
 }
 
 TEST_F(Shrink, SoDoesOneThatReadsWronglyForAWhile) {
-  const auto [slice, extent] = store_.locate(PageId{kPages - 1});
+  const auto [slice, extent, queue] = store_.locate(PageId{kPages - 1});
   const auto flip = [path = slice->file().path(), offset = extent.offset(), this] {
     disk_.tamper(path, [&](std::string& bytes) {
       if (offset < bytes.size()) {
