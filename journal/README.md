@@ -20,7 +20,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [recent-past](recent-past.md) | The log's endings are stored in pages, and give any moment's snapshot |
 | [reading-past-rows](reading-past-rows.md) | A past table is read by a query of its own |
 | [fresh-reads](fresh-reads.md) | A replica's sessions share rounds of questions to a primary that a voter has confirmed |
-| [serializable](serializable.md) | Not built: validating reads at commit |
+| [serializable](serializable.md) | SERIALIZABLE writers: validation at commit, and three ways past a hot row |
 
 ## Locks and commits
 

@@ -120,6 +120,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A default partition refused a range that had been freed](default-partition-refuses-a-freed-range.md)
 - [A deferred check failed over an older orphan](deferred-check-older-orphan.md)
 - [A definer ran the caller's domain check](definer-runs-the-callers-domain-check.md)
+- [A definition could call a function that the last release lacks](new-functions-in-old-definitions.md)
 - [A DELETE could not meet a temporary row twice](temporary-row-met-twice.md)
 - [A delete that a foreign key refuses waited for the child's writer](refused-delete-waits-for-a-child.md)
 - [A deposed primary answered a COPY's rows, and a Sync](deposed-primary-answered-a-copy.md)
@@ -499,6 +500,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A table renamed before its first copy was left out](renamed-table-was-never-copied.md)
 - [A table replaced between making a slot and subscribing went unnoticed](earlier-slot-hid-a-replacement.md)
 - [A table swapped as its copy began got the old table's rows](swap-just-after-a-copys-snapshot.md)
+- [A table that had been dropped could not be checked in an old snapshot](check-of-a-dropped-table.md)
 - [A table that joined again was not copied](table-that-rejoins-is-not-copied.md)
 - [A table that left under 0.5.0 was copied onto its stale rows](table-that-left-under-0-5-0.md)
 - [A table that moved to an older publication lost its waiting changes](moved-table-lost-its-backlog.md)
