@@ -41,6 +41,10 @@ constexpr Duration kBetweenUrgentMessages = 200us;
 constexpr Duration kBetweenMessages = 1ms;
 constexpr std::size_t kQuestionsForEachPause = 12;
 constexpr std::size_t kMostPauses = 3;
+// A primary's cores and network are what limit writes, and each lender gets messages of its own. So
+// with more lenders it pauses longer, and sends no more in all than to two. With eight, that gave
+// 15% more commits (journal/the-ceiling-on-separate-machines.md).
+constexpr std::size_t kMostUrgentPauses = 12;
 
 // From a question's dispatch to its answer.
 constexpr std::array<runtime::WaitEvent, io::kAskers> kLoanOf{
@@ -207,8 +211,12 @@ Duration Fetcher::choose_pause() const {
   if (earlier == 0 || asks_by_those_ == kAsksWithoutCrowd) {
     return Duration::zero();
   }
-  return (urgent_ ? kBetweenUrgentMessages : kBetweenMessages) *
-         static_cast<int>(std::min(1 + earlier / kQuestionsForEachPause, kMostPauses));
+  const bool is_urgent = urgent_;
+  const std::size_t most =
+      is_urgent ? std::clamp(kMostPauses * peers_.size() / 2, kMostPauses, kMostUrgentPauses)
+                : kMostPauses;
+  return (is_urgent ? kBetweenUrgentMessages : kBetweenMessages) *
+         static_cast<int>(std::min(1 + earlier / kQuestionsForEachPause, most));
 }
 
 void Fetcher::flush() {

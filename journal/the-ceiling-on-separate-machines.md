@@ -1,0 +1,7 @@
+# What stops writes on page servers, on separate machines
+
+## First question
+
+[The last run](the-night-at-100-gb-on-many-machines.md) stopped at 20,000 to 27,000 a second, and [one machine with a delay](loans-over-a-distance.md) did not show that.
+Where does a payment's time go on real machines, and how much of the ceiling is theirs? The smallest cluster that answers it has no report replicas:
+the primary, two voters, the eight page servers that two copies need, and a machine for the writers. The ten other replicas join only for the whole night.
