@@ -91,7 +91,10 @@ std::size_t LatchedEntry::insert_run(Stamp stamp, std::span<const Entry> rising,
     PageChange change(*forest_);
     const PageChange::Page page = change.add(std::move(leaf));
     change.insert_run(page, stamp.writer, stamp.statement, run);
-    is_full = change.node(page).free_bytes() < 2 * kRoomLeftByRun;
+    const Entry& next = rising[std::min(count, rising.size() - 1)];
+    const std::size_t needs =
+        NodeView::entry_bytes(next.key.size(), payload_bytes(next.value.size()));
+    is_full = change.node(page).free_bytes() < kRoomLeftByRun + std::max(kRoomLeftByRun, needs);
     change.commit();
   }
   if (count < rising.size()) {

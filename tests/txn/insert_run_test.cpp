@@ -1,4 +1,6 @@
 // Inserts of many keys under one version.
+#include <random>
+
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -57,6 +59,22 @@ TEST_F(InsertRunTest, LogsLittleBesideItsPackedLeavesAndStillKnowsEveryKey) {
   EXPECT_TRUE(loader.rows() == rows);
   loader.rollback();
   EXPECT_TRUE(Client(primary(), tree_).rows().empty());
+}
+
+TEST_F(InsertRunTest, LogsNoWideRowTwice) {
+  std::mt19937 random(1);  // Nothing packs these, so whatever is logged again shows.
+  for (const std::size_t width : {700, 1000, 1300, 1600}) {
+    Rows rows;
+    for (std::uint64_t number = 0; number < 1000; ++number) {
+      std::ranges::generate(rows[key_of(width * 1000 + number)] = std::string(width, 'v'),
+                            [&] { return static_cast<char>(random()); });
+    }
+    Client loader(primary(), tree_);
+    const Lsn before = primary().log().appended();
+    insert_all(loader, rows);
+    EXPECT_LT(primary().log().appended() - before, rows.size() * (width + 45)) << width;
+    loader.commit();
+  }
 }
 
 TEST_F(InsertRunTest, IsUndoneByTheNextPrimary) {
