@@ -8,13 +8,15 @@
 #include "base/error.h"
 #include "log/frame.h"
 #include "replication/messages.h"
+#include "runtime/heap.h"
 
 namespace baton::replication {
 namespace {
 
-// About a tenth of a second of the busiest log.
-constexpr std::size_t kMostKeptBytes = 2 << 20;
-constexpr std::size_t kMostKeptParcels = 256;
+// From a tenth of a second of the busiest payments, to how far apart followers get in a load.
+constexpr std::size_t kLeastKeptBytes = 2 << 20;
+constexpr std::size_t kMostKeptBytes = 32 << 20;
+constexpr std::size_t kBytesForEachKeptParcel = 8 << 10;
 
 constexpr std::size_t kSampleBytes = 16 << 10;
 
@@ -52,6 +54,11 @@ void unpack(std::string_view packed, std::size_t bytes, std::string& log) {
   }
 }
 
+Parcels::Parcels(log::Log& log)
+    : log_(log),
+      most_bytes_(std::clamp<std::size_t>(runtime::heap::usage().limit / 32, kLeastKeptBytes,
+                                          kMostKeptBytes)) {}
+
 void Parcels::add(Parcel parcel) {
   const ThreadLock lock(mutex_);
   relayed_end_ = parcel.end;
@@ -59,45 +66,50 @@ void Parcels::add(Parcel parcel) {
 }
 
 Parcels::Next Parcels::starting_at(Lsn from) {
+  std::unique_lock packs_newest(packing_, std::defer_lock);
   ThreadLock lock(mutex_);
-  const auto later =
-      std::ranges::lower_bound(kept_, from, {}, [](const auto& parcel) { return parcel->from; });
-  if (later != kept_.end() && (*later)->from == from) {
-    const Parcel& parcel = **later;
-    return {.parcel = *later,
-            .more = *later != kept_.back() ||
-                    parcel.end - parcel.from + log::kMaxRecordBytes > kMaxBatchBytes,
-            .relayed = parcel.end <= relayed_end_};
+  while (true) {
+    const auto later =
+        std::ranges::lower_bound(kept_, from, {}, [](const auto& parcel) { return parcel->from; });
+    if (later != kept_.end() && (*later)->from == from) {
+      const Parcel& parcel = **later;
+      return {.parcel = *later,
+              .more = *later != kept_.back() ||
+                      parcel.end - parcel.from + log::kMaxRecordBytes > kMaxBatchBytes,
+              .relayed = parcel.end <= relayed_end_};
+    }
+    const Lsn saved = log_.saved();
+    if (from >= saved) {
+      return {.relayed = from <= relayed_end_};
+    }
+    if (!is_newest(from)) {
+      const Lsn limit = std::min(saved, later == kept_.end() ? kept_.back()->end : (*later)->from);
+      lock.unlock();
+      packs_newest = {};
+      return {.parcel = pack(from, limit), .more = true};
+    }
+    lock.unlock();
+    if (packs_newest) {
+      auto parcel = std::make_shared<const Parcel>(*pack(from, saved));
+      lock.lock();
+      if (is_newest(from)) {
+        keep(parcel);
+      }
+      return {.parcel = std::move(parcel), .more = saved - from > kMaxBatchBytes};
+    }
+    packs_newest.lock();  // Another sender may be packing the same.
+    lock.lock();
   }
-  const Lsn saved = log_.saved();
-  if (from >= saved) {
-    return {.relayed = from <= relayed_end_};
-  }
-  const bool newest = kept_.empty() || from >= kept_.back()->end;
-  if (newest && saved - from <= kMaxBatchBytes) {
-    // Under the lock, so that the other senders wait for it instead of packing the same.
-    Next next{.parcel = std::make_shared<const Parcel>(*pack(from, saved).parcel)};
-    keep(next.parcel);
-    return next;
-  }
-  Lsn limit = saved;
-  if (!newest) {
-    limit = std::min(saved, later == kept_.end() ? kept_.back()->end : (*later)->from);
-  }
-  lock.unlock();
-  Next next = pack(from, limit);
-  next.more = true;
-  return next;
 }
 
 // A large buffer costs more to get from the kernel than to fill, so each sender has its own.
-Parcels::Next Parcels::pack(Lsn from, Lsn limit) {
+std::shared_ptr<const Parcel> Parcels::pack(Lsn from, Lsn limit) {
   thread_local const auto own = std::make_shared<Parcel>();
   own->packed.clear();
   own->from = from;
   own->end = from + log_.read_bytes(from, limit, kMaxBatchBytes, own->packed);
   shrink_if_worthwhile(own->packed);
-  return {.parcel = own};
+  return own;
 }
 
 void Parcels::keep(std::shared_ptr<const Parcel> parcel) {
@@ -107,7 +119,7 @@ void Parcels::keep(std::shared_ptr<const Parcel> parcel) {
   }
   kept_bytes_ += parcel->packed.capacity();
   kept_.push_back(std::move(parcel));
-  while (kept_bytes_ > kMostKeptBytes || kept_.size() > kMostKeptParcels) {
+  while (kept_bytes_ > most_bytes_ || kept_.size() > most_bytes_ / kBytesForEachKeptParcel) {
     kept_bytes_ -= kept_.front()->packed.capacity();
     kept_.pop_front();
   }

@@ -1,12 +1,14 @@
 // The newest saved log, in compressed pieces that all of a node's senders share. Thread-safe.
 //
-// The primary packs each piece once, and relays keep it as it came. A sender that is further behind
-// than what is kept here packs its own, until it meets a piece's start.
+// The primary's foremost sender packs each piece, however far behind it is, and relays keep it as
+// it came. A sender that is further behind than what is kept here packs its own, until it meets a
+// piece's start.
 #pragma once
 
 #include <cstddef>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 
@@ -33,18 +35,24 @@ class Parcels {
     bool relayed = false;
   };
 
-  explicit Parcels(log::Log& log) : log_(log) {}
+  explicit Parcels(log::Log& log);
 
   // Keeps one that came from upstream.
   void add(Parcel parcel);
   // The caller must hold the log at `from`. The parcel lasts until the thread's next call.
   Next starting_at(Lsn from);
+  // The same, but for this thread alone, and of any log before `limit`, even if it is unsaved.
+  std::shared_ptr<const Parcel> pack(Lsn from, Lsn limit);
 
  private:
-  Next pack(Lsn from, Lsn limit);
+  bool is_newest(Lsn from) const REQUIRES_LOCK(mutex_) {
+    return kept_.empty() || from >= kept_.back()->end;
+  }
   void keep(std::shared_ptr<const Parcel> parcel) REQUIRES_LOCK(mutex_);
 
   log::Log& log_;
+  const std::size_t most_bytes_;
+  std::mutex packing_;  // Held while the next one to keep is packed, and taken before mutex_.
   ThreadMutex mutex_;
   std::deque<std::shared_ptr<const Parcel>> kept_
       GUARDED_BY_LOCK(mutex_);  // Each starts where the last one ends.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/schedule_point.h"
 #include "replication/kept_log.h"
 #include "replication/relay_tree.h"
 #include "runtime/thread.h"
@@ -298,10 +299,18 @@ std::vector<Confirmation> Streams::take_confirmations(Stream& stream) {
   return taken;
 }
 
-// A commit waits for these bytes, so they are not compressed.
+// A commit waits for these bytes, so they are compressed only if the link is what it waits for.
 Streams::Draft Streams::draft_unsaved(Batch& batch, std::string& out) {
   const Lsn limit = log_.batched();
   batch.level &= batch.from + kMaxBatchBytes >= limit;
+  if (batch.from + 2 * kMaxBatchBytes < limit) {
+    schedule_point("streams.packs_for_voter");
+    const std::shared_ptr<const Parcel> parcel = parcels_.pack(batch.from, limit);
+    batch.unpacked_bytes = parcel->end - parcel->from;
+    batch.write(out);
+    out += parcel->packed;
+    return {.log_bytes = batch.unpacked_bytes, .more = true};
+  }
   batch.write(out);
   const std::size_t bytes =
       batch.from < limit ? log_.read_bytes(batch.from, limit, kMaxBatchBytes, out) : 0;

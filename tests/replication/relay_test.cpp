@@ -212,5 +212,25 @@ TEST_F(Relaying, SendersShareParcelsAndOneThatIsBehindFindsItsWayBackToThem) {
   EXPECT_THROW(unpack(last->packed.substr(1), last->end - last->from, log), SqlError);
 }
 
+TEST_F(Relaying, SendersThatAreAllFarBehindShareParcelsToo) {
+  const Lsn start = primary.log().saved();
+  const auto hold = primary.log().hold(start);
+  for (int i = 0; primary.log().saved() < start + 3 * kMaxBatchBytes; ++i) {
+    primary.put(std::to_string(i), std::string(1900, 'x'));
+  }
+  Parcels parcels(primary.log());
+  const auto send_all = [&] {
+    std::vector<std::shared_ptr<const Parcel>> sent;
+    for (Lsn from = start; sent.size() < 3; from = sent.back()->end) {
+      sent.push_back(parcels.starting_at(from).parcel);
+    }
+    return sent;
+  };
+  auto others = std::async(std::launch::async, send_all);
+  const auto mine = send_all();
+  EXPECT_EQ(mine, others.get());
+  EXPECT_TRUE(parcels.starting_at(start).more);
+}
+
 }  // namespace
 }  // namespace baton::replication

@@ -54,6 +54,29 @@ TEST_F(Replication, ACommitIsOnTheVotersDiskWhenItReturnsAndReachesEveryReplica)
   }
 }
 
+TEST_F(Replication, AVoterThatIsFarBehindGetsUnsavedLogCompressedAndSavesIt) {
+  std::atomic<int> packed = 0;
+  const ScheduleHook packing("streams.packs_for_voter", [&] { ++packed; });
+  primary.put("key", "small");
+  EXPECT_EQ(packed, 0);
+  voter.disconnect();
+  Transaction load(*primary.store);
+  load.begin(Isolation::kReadCommitted);
+  for (int row = 0; row < 800; ++row) {
+    TestNode::write(load, std::to_string(row), fmt::format("{:4000}", row));
+  }
+  const Lsn end = primary.log().flush();
+  ASSERT_TRUE(primary.log().wait_durable(end, soon()));
+  ASSERT_LT(primary.log().saved() + 4 * kMaxBatchBytes, end);
+  voter.follow(primary);
+  const Lsn commit = load.commit();
+  EXPECT_GT(packed, 0);
+  EXPECT_GE(voter.log().durable(), commit);
+  for (const int row : {0, 400, 799}) {
+    EXPECT_EQ(voter.get_at(commit, std::to_string(row)), fmt::format("{:4000}", row));
+  }
+}
+
 TEST_F(Replication, WritersWaitWhileTheLogIsLongerThanItsAllowance) {
   std::atomic<int> waits = 0;
   const ScheduleHook waiting("log.over_allowance", [&] { ++waits; });
