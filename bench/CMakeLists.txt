@@ -23,6 +23,6 @@ target_link_libraries(maps_bench PRIVATE baton_pages CLI11::CLI11)
 add_executable(copy_bench copy/copy_bench.cpp)
 target_link_libraries(copy_bench PRIVATE baton_sql)
 
-add_executable(commit_probe probe/blank_log.cpp probe/commit_probe.cpp probe/link.cpp
-                            probe/responder.cpp)
+add_executable(commit_probe probe/blank_loans.cpp probe/blank_log.cpp probe/commit_probe.cpp
+                            probe/link.cpp probe/responder.cpp)
 target_link_libraries(commit_probe PRIVATE baton_base CLI11::CLI11 OpenSSL::SSL)

@@ -38,13 +38,22 @@ def parse(text: str) -> Samples:
     return samples
 
 
-def scrape(node: Node, tls: bool) -> Samples:
+def metrics_of(node: Node, tls: bool, token: str = "") -> str:
     """Only for a node on this machine, whose certificate therefore needs no check."""
     context = ssl.create_default_context()
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     url = f"{'https' if tls else 'http'}://{node.host}:{node.http_port}/metrics"
-    with urllib.request.urlopen(url, timeout=60, context=context) as reply:
-        return parse(reply.read().decode())
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+    with urllib.request.urlopen(request, timeout=60, context=context) as reply:
+        return str(reply.read().decode())
+
+
+def resident_bytes(metrics: str) -> float:
+    return float(re.findall(r"^baton_resident_memory_bytes (\S+)$", metrics, re.MULTILINE)[0])
+
+
+def scrape(node: Node, tls: bool) -> Samples:
+    return parse(metrics_of(node, tls))
 
 
 def between(first: Samples, last: Samples, seconds: float) -> NodeWaits:

@@ -4,11 +4,14 @@
 //
 //   build/commit_probe --certificate C --key K --folder DIR
 //   build/commit_probe --certificate C --key K --folder DIR --voter db1:5600 --voter db2:5600
+//
+// For a cluster with page servers, start one with --lends for each, and name it by --lender.
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <thread>
 #include <vector>
 
+#include "blank_loans.h"
 #include "blank_log.h"
 #include "link.h"
 #include "responder.h"
@@ -20,6 +23,9 @@ int main(int argc, char** argv) {
   std::string key;
   std::string folder;
   std::vector<std::string> addresses;
+  std::vector<std::string> lender_addresses;
+  bool lends = false;
+  unsigned pause = 1000;
   std::uint16_t port = 5600;
   unsigned workers = 2;
   std::uint64_t logged_bytes = 215;
@@ -32,6 +38,9 @@ int main(int argc, char** argv) {
       ->required()
       ->check(CLI::ExistingDirectory);
   app.add_option("--voter", addresses, "HOST:PORT. With none, this is a voter");
+  app.add_option("--lender", lender_addresses, "HOST:PORT. Each transaction borrows from one");
+  app.add_flag("--lends", lends, "This is a lender, and not a voter");
+  app.add_option("--pause", pause, "The least microseconds between two messages to a lender");
   app.add_option("--port", port);
   app.add_option("--workers", workers)->check(CLI::PositiveNumber);
   app.add_option("--logged-bytes", logged_bytes, "For each transaction")
@@ -45,19 +54,25 @@ int main(int argc, char** argv) {
   if (addresses.empty()) {
     accept_all(port, [&](int fd) {
       Link primary(fd, tls, Link::Side::kServer);
-      vote(primary, file);
+      lends ? lend(primary) : vote(primary, file);
     });
   }
 
-  std::list<Link> voters;
-  for (const std::string& address : addresses) {
-    voters.emplace_back(connect_to(address), tls, Link::Side::kClient);
-  }
+  const auto connect_all = [&](const std::vector<std::string>& all) {
+    std::list<Link> links;
+    for (const std::string& address : all) {
+      links.emplace_back(connect_to(address), tls, Link::Side::kClient);
+    }
+    return links;
+  };
+  std::list<Link> voters = connect_all(addresses);
+  std::list<Link> lenders = connect_all(lender_addresses);
+  BlankLoans loans(lenders, std::chrono::microseconds(pause));
   std::vector<Responder> responders(workers);
   BlankLog log(file, voters, std::chrono::microseconds(spacing),
                [&] { std::ranges::for_each(responders, &Responder::wake); });
   for (Responder& responder : responders) {
-    std::thread([&] { responder.run(log, logged_bytes); }).detach();
+    std::thread([&] { responder.run(loans, log, logged_bytes); }).detach();
   }
   std::atomic<unsigned> sessions = 0;
   accept_all(port, [&](int fd) { responders[sessions++ % workers].log_in(fd, tls); });

@@ -51,26 +51,40 @@ void Responder::log_in(int fd, SSL_CTX& tls) const {
 
 void Responder::wake() const { eventfd_write(doorbell_, 1); }
 
-void Responder::run(BlankLog& log, std::uint64_t logged_bytes) {
+void Responder::run(BlankLoans& loans, BlankLog& log, std::uint64_t logged_bytes) {
   for (std::array<epoll_event, 256> events;;) {
     const int count = epoll_wait(epoll_, events.data(), events.size(), -1);
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
       auto* session = static_cast<Session*>(event.data.ptr);
       if (session != nullptr && session->link.receive(session->requests)) {
-        answer(*session, log, logged_bytes);
+        answer(*session, loans, log, logged_bytes);
       } else if (session != nullptr) {
-        std::erase(waiting_, session);
-        delete session;
+        if (session->replies.empty()) {
+          delete session;
+        } else {  // A loan or the log still names it.
+          epoll_ctl(epoll_, EPOLL_CTL_DEL, session->link.fd(), nullptr);
+        }
       }
     }
-    for (; !waiting_.empty() && waiting_.front()->awaited <= log.saved(); waiting_.pop_front()) {
-      waiting_.front()->link.send(waiting_.front()->replies);
-      waiting_.front()->replies.clear();
+    while (Session* saved = take_saved(log)) {
+      saved->link.send(saved->replies);
+      saved->replies.clear();
     }
   }
 }
 
-void Responder::answer(Session& session, BlankLog& log, std::uint64_t logged_bytes) {
+Responder::Session* Responder::take_saved(const BlankLog& log) {
+  const std::scoped_lock lock(mutex_);
+  if (waiting_.empty() || waiting_.front()->awaited > log.saved()) {
+    return nullptr;
+  }
+  Session* const saved = waiting_.front();
+  waiting_.pop_front();
+  return saved;
+}
+
+void Responder::answer(Session& session, BlankLoans& loans, BlankLog& log,
+                       std::uint64_t logged_bytes) {
   std::string_view rest = session.requests;
   while (rest.size() >= kHeaderBytes) {
     const std::size_t length = 1 + ntohl(load<std::uint32_t>(&rest[1]));
@@ -91,8 +105,11 @@ void Responder::answer(Session& session, BlankLog& log, std::uint64_t logged_byt
     } else if (type == 'S') {
       add_message(session.replies, 'Z', "I");
       if (std::exchange(session.has_executed, false)) {
-        session.awaited = log.append(logged_bytes);
-        waiting_.push_back(&session);
+        loans.borrow([this, &session, &log, logged_bytes] {
+          const std::scoped_lock lock(mutex_);
+          session.awaited = log.append(logged_bytes);
+          waiting_.push_back(&session);
+        });
       } else {
         session.link.send(std::exchange(session.replies, {}));
       }
