@@ -118,6 +118,26 @@ def test_they_wait_for_the_clusters_version(start_cluster: Any, build: Path) -> 
     assert cluster.rows(STORED) == [(False, "ann", ["search_path=b"])]
 
 
+def test_nothing_is_stored_that_the_last_release_refuses(start_cluster: Any, build: Path) -> None:
+    cluster = start_cluster(program="baton-0.5.0")
+    change_program(cluster, build / "baton")
+    with cluster.connect() as session:
+        session.execute("CREATE USER ann PASSWORD 'secret'")
+        settings = session.execute("SELECT name, setting FROM pg_settings").fetchall()
+        for name, value in [*settings, ("default_transaction_isolation", "SERIALIZABLE")]:
+            clause = f"SET {name} = " + "'{}'".format(value.replace("'", "''"))
+            outcome(session, f"ALTER ROLE ann {clause}")
+            outcome(session, f"""CREATE FUNCTION "f {name}"() RETURNS int {clause}
+                                 LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'""")
+    change_program(cluster, build / "baton-0.5.0")
+    with cluster.connect() as session:
+        assert at_login(session, "ann", "SELECT 1") == (1,)
+        functions = session.execute("SELECT proname FROM pg_proc WHERE proname ~ '^f '").fetchall()
+        assert len(functions) > 20
+        for name, in functions:
+            assert session.execute(f'SELECT "{name}"()').fetchone() == (1,)
+
+
 def test_a_move_carries_them_from_wherever_they_are_set(postgres: Session, standalone: Any,
                                                         tmp_path: Path) -> None:
     postgres.execute("ALTER SYSTEM SET extra_float_digits = 0")

@@ -12,8 +12,6 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxRoleSettings = 100;
-// Earlier releases refuse it, and so would refuse each login.
-constexpr ClusterVersion kVersionOfSerializable{6};
 
 std::string_view name_of(std::string_view setting) { return setting.substr(0, setting.find('=')); }
 
@@ -35,10 +33,9 @@ void change_settings(Environment& env, const ast::AlterRoleSetting& statement,
     env.notice(catalog::no_such_role(*value));  // A dump can hold a role that has since gone.
   } else if (name == "role") {
     env.identity.role_to_set(*value);
-  } else if (Settings::defaults()->with(name, *value)->values().isolation ==
-                 Isolation::kSerializable &&
-             env.engine.store.log().version() < kVersionOfSerializable) {
-    throw unsupported("a stored default of SERIALIZABLE before cluster version 6");
+  } else {
+    const SettingsPtr tried = Settings::defaults()->with(name, *value);
+    require_storable(name, tried->find(name).value_or(""), env.engine.store.log().version());
   }
   if (settings.size() == kMaxRoleSettings) {
     throw SqlError(sqlstate::kProgramLimitExceeded,

@@ -74,7 +74,8 @@ std::string stored_setting(Environment& env, const ast::RoutineOptions::Setting&
   if (!text) {
     throw unknown_setting(name);
   }
-  env.settings.current()->with(name, *text);
+  const SettingsPtr tried = env.settings.current()->with(name, *text);
+  require_storable(name, tried->find(name).value_or(""), env.engine.store.log().version());
   return name + "=" + *text;
 }
 

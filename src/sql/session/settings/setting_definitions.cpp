@@ -57,7 +57,7 @@ std::string any_boolean(Name name, Text text, SettingValues& /*values*/) {
   return parse_boolean_setting(name, text) ? "on" : "off";
 }
 
-template <bool SettingValues::* kField>
+template <bool SettingValues::*kField>
 std::string boolean(Name name, Text text, SettingValues& values) {
   values.*kField = parse_boolean_setting(name, text);
   return values.*kField ? "on" : "off";
@@ -79,7 +79,7 @@ struct TimeUnit {
 constexpr std::array<TimeUnit, 6> kTimeUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
 
-template <std::optional<Duration> SettingValues::* kField>
+template <std::optional<Duration> SettingValues::*kField>
 std::string timeout(Name name, Text text, SettingValues& values) {
   const std::optional<milliseconds> time = parse_milliseconds(text);
   if (!time || time->count() < 0) {
@@ -96,7 +96,7 @@ std::string timeout(Name name, Text text, SettingValues& values) {
   return fmt::format("{:.0f}{}", count / unit.milliseconds, unit.name);
 }
 
-template <unsigned plan::Parallelism::* kCount, unsigned kMost>
+template <unsigned plan::Parallelism::*kCount, unsigned kMost>
 std::string parallel_count(Name name, Text text, SettingValues& values) {
   unsigned count = 0;
   if (!absl::SimpleAtoi({text.data(), text.size()}, &count) || count > kMost) {
@@ -124,7 +124,8 @@ std::string slow_statement(Name name, Text text, SettingValues& values) {
 
 std::string application_name(Name /*name*/, Text text, SettingValues& /*values*/) {
   std::string cleaned(text.substr(0, 63));
-  std::ranges::replace_if(cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(
+      cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
   return cleaned;
 }
 
@@ -238,8 +239,14 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"baton.as_stored", "off", any_boolean},
     // Gives a replica's statements every acknowledged commit. It is off because each then waits for
     // the primary, and fails without one (journal/fresh-reads.md).
-    {"baton.fresh_reads", "off", boolean<&SettingValues::reads_fresh>},
-    {"baton.fresh_reads_timeout", "10s", timeout<&SettingValues::fresh_read_timeout>},
+    {.name = "baton.fresh_reads",
+     .initial = "off",
+     .apply = boolean<&SettingValues::reads_fresh>,
+     .since = ClusterVersion{6}},
+    {.name = "baton.fresh_reads_timeout",
+     .initial = "10s",
+     .apply = timeout<&SettingValues::fresh_read_timeout>,
+     .since = ClusterVersion{6}},
     {"baton.max_replicas_per_query", "8",
      parallel_count<&plan::Parallelism::replicas, plan::Parallelism::kMostReplicas>},
     // Lets a superuser's restore take the definitions past their part of the memory.
@@ -254,7 +261,11 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     // for tests (journal/parallel-queries.md).
     {"debug_parallel_query", "off", forced_parallelism},
     {"default_transaction_deferrable", "off", boolean<&SettingValues::deferrable>},
-    {"default_transaction_isolation", "read committed", isolation},
+    {.name = "default_transaction_isolation",
+     .initial = "read committed",
+     .apply = isolation,
+     .since = ClusterVersion{6},
+     .new_value = "serializable"},
     {"default_transaction_read_only", "off", boolean<&SettingValues::read_only>, kReported},
     {"extra_float_digits", "1", extra_float_digits},
     // The five timeouts free the locks and snapshots of stuck work. They are off as in PostgreSQL,
@@ -391,6 +402,15 @@ Isolation parse_isolation(std::string_view name, std::string_view text) {
     throw invalid(name, text);
   }
   return static_cast<Isolation>(found - kIsolationNames.begin());
+}
+
+void require_storable(std::string_view name, std::string_view text, ClusterVersion version) {
+  const SettingDefinition* setting = find_setting(name);
+  if (setting != nullptr && version < setting->since &&
+      (setting->new_value.empty() || text == setting->new_value)) {
+    throw unsupported(fmt::format("storing {} = {} at this cluster version", name, text))
+        .with_hint("Raise the cluster's version first.");
+  }
 }
 
 std::string_view isolation_name(Isolation isolation) { return kIsolationNames.at(raw(isolation)); }

@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/release.h"
 #include "runtime/heap_kept.h"
 #include "sql/ast/statement.h"
 #include "sql/plan/parallelism.h"
@@ -66,11 +67,19 @@ struct SettingDefinition {
   std::string (*apply)(std::string_view name, std::string_view text, SettingValues& values);
   bool reported = false;  // Sent to the client whenever it changes.
   bool for_superusers = false;
+  // The releases of earlier cluster versions refuse the setting, or only `new_value` if that is
+  // given. Every new setting or value has this.
+  ClusterVersion since{};
+  std::string_view new_value;
 };
 
 std::span<const SettingDefinition> setting_definitions();
 // Names are matched in any case.
 const SettingDefinition* find_setting(std::string_view name);
+
+// Call before a setting is stored in a role or a function. `text` is as SHOW prints it. Throws
+// 0A000 if a node might run a release that would then refuse each login or call.
+void require_storable(std::string_view name, std::string_view text, ClusterVersion version);
 
 std::string_view canonical_setting_name(std::string_view name);
 
