@@ -57,7 +57,7 @@ std::string any_boolean(Name name, Text text, SettingValues& /*values*/) {
   return parse_boolean_setting(name, text) ? "on" : "off";
 }
 
-template <bool SettingValues::*kField>
+template <bool SettingValues::* kField>
 std::string boolean(Name name, Text text, SettingValues& values) {
   values.*kField = parse_boolean_setting(name, text);
   return values.*kField ? "on" : "off";
@@ -79,7 +79,7 @@ struct TimeUnit {
 constexpr std::array<TimeUnit, 6> kTimeUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
 
-template <std::optional<Duration> SettingValues::*kField>
+template <std::optional<Duration> SettingValues::* kField>
 std::string timeout(Name name, Text text, SettingValues& values) {
   const std::optional<milliseconds> time = parse_milliseconds(text);
   if (!time || time->count() < 0) {
@@ -96,7 +96,7 @@ std::string timeout(Name name, Text text, SettingValues& values) {
   return fmt::format("{:.0f}{}", count / unit.milliseconds, unit.name);
 }
 
-template <unsigned plan::Parallelism::*kCount, unsigned kMost>
+template <unsigned plan::Parallelism::* kCount, unsigned kMost>
 std::string parallel_count(Name name, Text text, SettingValues& values) {
   unsigned count = 0;
   if (!absl::SimpleAtoi({text.data(), text.size()}, &count) || count > kMost) {
@@ -124,8 +124,7 @@ std::string slow_statement(Name name, Text text, SettingValues& values) {
 
 std::string application_name(Name /*name*/, Text text, SettingValues& /*values*/) {
   std::string cleaned(text.substr(0, 63));
-  std::ranges::replace_if(
-      cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(cleaned, [](char c) { return c < ' ' || c > '~'; }, '?');
   return cleaned;
 }
 
