@@ -152,6 +152,7 @@ std::size_t SideMove::most_ranges_copied(std::uint64_t room) const {
 }
 
 SideMove::Progress SideMove::step(std::uint64_t room) {
+  txn::Chore chore(store_, table_);
   txn::Transaction transaction(store_, "moving wide values");
   transaction.begin(txn::Isolation::kReadCommitted);
   {
@@ -173,8 +174,7 @@ SideMove::Progress SideMove::step(std::uint64_t room) {
     const bool needs_transaction =
         copies || has_ended ||
         !std::ranges::all_of(ranges_, &std::optional<TxnId>::has_value, &Range::awaited);
-    if (!needs_transaction || store_.refuses_writes() ||
-        !transaction.lock_table(table_, txn::TableLock::kWrite, txn::WaitPolicy::kNoWait) ||
+    if (!needs_transaction || store_.refuses_writes() || !chore.try_lock(transaction) ||
         transaction.newest_schema_version() != view.schema_version()) {
       return has_got_on ? Progress::kMade : Progress::kWaiting;
     }

@@ -180,6 +180,14 @@ void Participants::count_request(std::uint64_t table, TableLock mode, int change
   }
 }
 
+bool Participants::begin_chore(std::uint64_t table) {
+  Exclusives& exclusives = exclusives_of(table);
+  ++exclusives.chores;
+  const bool may_begin = exclusives.requests == 0;
+  exclusives.chores -= may_begin ? 0 : 1;
+  return may_begin;
+}
+
 bool Participants::lock_table(Participant& participant, std::uint64_t table, TableLock mode,
                               bool may_wait, Deadline deadline) {
   const bool exclusive = bars_writers(mode);
@@ -201,6 +209,11 @@ bool Participants::lock_table(Participant& participant, std::uint64_t table, Tab
   absl::Cleanup on_failure = [&] { count_request(table, mode, -1); };
   count_request(table, mode, 1);
   if (exclusive) {
+    // The chore may be waiting for the caller, which only the lock table would find out.
+    for (const Deadline end = after(std::chrono::seconds(1));
+         exclusives.chores != 0 && Clock::now() < end;) {
+      runtime::sleep_for(std::chrono::microseconds(200), runtime::Interruptible::kYes);
+    }
     enter_table_locks(table);
   }
   Grant grant;

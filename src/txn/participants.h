@@ -86,6 +86,12 @@ class Participants {
   // An unfinished writer keeps the floor down as a pin does.
   void list_holders(std::vector<PinRegistry::Holder>& holders);
 
+  // For a short transaction that writes to the table in the background. Until end_chore(), a
+  // request that would bar it waits, up to a second, before NOWAIT or a lock timeout counts.
+  // Returns false, with nothing to end, if there may be such a request already.
+  bool begin_chore(std::uint64_t table);
+  void end_chore(std::uint64_t table) { --exclusives_of(table).chores; }
+
   bool lock_table(Participant& participant, std::uint64_t table, TableLock mode, bool may_wait,
                   Deadline deadline);
   // Whether anybody holds or awaits any table in kAccessExclusive.
@@ -104,6 +110,7 @@ class Participants {
   // table.
   struct Exclusives {
     std::atomic<int> requests = 0;  // Held or awaited.
+    std::atomic<int> chores = 0;    // As in begin_chore().
     LeftDependencies left;
   };
 

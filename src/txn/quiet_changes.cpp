@@ -16,6 +16,17 @@ namespace baton::txn {
 
 std::uint64_t room_for_chores(Store& store) { return room_for_chores(store.core()); }
 
+Chore::~Chore() {
+  if (has_begun_) {
+    store_.core().participants.end_chore(table_);
+  }
+}
+
+bool Chore::try_lock(Transaction& transaction) {
+  has_begun_ = store_.core().participants.begin_chore(table_);
+  return has_begun_ && transaction.lock_table(table_, TableLock::kWrite, WaitPolicy::kNoWait);
+}
+
 QuietChanges::QuietChanges(Transaction& transaction)
     : transaction_(transaction),
       core_(transaction.store().core()),

@@ -19,6 +19,24 @@ namespace baton::txn {
 // As room_for_chores() in retention.h.
 std::uint64_t room_for_chores(Store& store);
 
+// Spares users an error from the table lock of a transaction that it outlives, as
+// Participants::begin_chore() describes.
+class Chore {
+ public:
+  Chore(Store& store, std::uint64_t table) : store_(store), table_(table) {}
+  Chore(const Chore&) = delete;
+  Chore& operator=(const Chore&) = delete;
+  ~Chore();
+
+  // Takes that lock, unless it would have to wait or another might. Call it once.
+  bool try_lock(Transaction& transaction);
+
+ private:
+  Store& store_;
+  const std::uint64_t table_;
+  bool has_begun_ = false;
+};
+
 // Each call takes rising keys. When room is short, an insert is refused as any write is. The others
 // only wait for checkpoints, as cleanup does, since they give room back.
 class QuietChanges {

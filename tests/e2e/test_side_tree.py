@@ -80,6 +80,20 @@ def test_existing_rows_move_unnoticed_through_a_failover(cluster):
 
 
 @needs_own_mounts
+def test_a_move_refuses_nobody_a_lock(standalone):
+    standalone.psql(f"""CREATE TABLE t (id int PRIMARY KEY, body text);
+                        ALTER TABLE t ALTER body SET STORAGE MAIN;
+                        INSERT INTO t SELECT g, {WIDE} FROM generate_series(1, 20000) g""")
+    with standalone.connect() as session:
+        session.execute("ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
+
+        def has_moved():
+            for _ in range(20):
+                session.execute("BEGIN; LOCK TABLE t IN SHARE MODE NOWAIT; ROLLBACK")
+            return share_apart(standalone, "t") > 0.7
+        wait_until(has_moved, "the values lie apart")
+
+
 def test_a_move_waits_for_ample_room(start_cluster):
     node = start_cluster(replicas=0)
     folder = move_to_small_disk(node, 0, megabytes=1200)

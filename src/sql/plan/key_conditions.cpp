@@ -31,6 +31,16 @@ std::string_view regex_prefix(std::string_view pattern) {
   return plain.substr(0, plain.size() - (last_may_be_absent ? 1 : 0));
 }
 
+// The same for LIKE.
+std::string like_prefix(std::string_view pattern) {
+  std::string prefix;
+  for (std::size_t at = 0; at < pattern.size() && pattern[at] != '%' && pattern[at] != '_'; ++at) {
+    at += pattern[at] == '\\' ? 1 : 0;
+    prefix += pattern.substr(at, 1);
+  }
+  return prefix;
+}
+
 // A text that no match of a pattern comes before, or after. Empty if there is none.
 std::string like_bound(const Expr& condition, bool low) {
   const auto* call = condition.as<bound::Call>();
@@ -42,8 +52,8 @@ std::string like_bound(const Expr& condition, bool low) {
   const auto* pattern = condition.args[1]->as<bound::Constant>();
   const std::string_view text =
       pattern != nullptr && !pattern->value.is_null() ? pattern->value.as_bytes() : "";
-  std::string prefix(name == "~" ? regex_prefix(text)
-                                 : text.substr(0, text.find_first_of(name == "~~" ? "%_\\" : "")));
+  std::string prefix =
+      name == "~~" ? like_prefix(text) : std::string(name == "~" ? regex_prefix(text) : text);
   if (low) {
     return prefix;
   }
