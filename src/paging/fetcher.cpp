@@ -88,9 +88,18 @@ struct Fetcher::Job {
   io::Asker asker;
   Deadline began;
   Deadline last_hope;
+  Batch* batch;
+  Deadline next_look{};
   absl::InlinedVector<const Peer*, 4> asked;    // And still to answer.
   absl::InlinedVector<const Peer*, 2> refused;  // Since the last look.
   absl::InlinedVector<const Peer*, 2> damaged;  // By their last answer.
+};
+
+// The jobs of one call to ask(). They share their memory, which a pointer to any of them keeps, and
+// a timer, which is due no later than any of their next looks. Guarded by the fetcher's mutex.
+struct Fetcher::Batch {
+  absl::InlinedVector<Job, 2> jobs;
+  std::size_t unanswered = 0;
   std::optional<decltype(timers_)::iterator> timer;
 };
 
@@ -180,12 +189,18 @@ bool Fetcher::is_idle() const {
 
 void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
   const Deadline now = Clock::now();
+  const auto batch = std::make_shared<Batch>();
+  batch->jobs.reserve(batch->unanswered = loans.size());
+  for (std::size_t each = 0; each < loans.size(); ++each) {
+    batch->jobs.push_back({loans[each], asker_of(loans, each), now, now, batch.get()});
+  }
+  runtime::WakeBatch wakes;
   std::unique_lock lock(mutex_);
   note_asker(runtime::Task::current());
-  for (std::size_t each = 0; each < loans.size(); ++each) {
-    dispatch(std::make_shared<Job>(Job{loans[each], asker_of(loans, each), now, now}), now);
+  for (Job& job : batch->jobs) {
+    dispatch({batch, &job}, now);
   }
-  flush();
+  flush(wakes);
   const bool alone = peers_.empty();
   lock.unlock();
   if (alone) {
@@ -219,11 +234,11 @@ Duration Fetcher::choose_pause() const {
          static_cast<int>(std::min(1 + earlier / kQuestionsForEachPause, most));
 }
 
-void Fetcher::flush() {
+void Fetcher::flush(runtime::WakeBatch& wakes) {
   const Duration pause = choose_pause();
   for (const auto& peer : peers_) {
     if (std::exchange(peer->unsent, 0) > 0) {
-      peer->line->flush(pause);
+      peer->line->flush(pause, wakes);
     }
   }
 }
@@ -314,13 +329,35 @@ void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
 }
 
 void Fetcher::look_again_at(const std::shared_ptr<Job>& job, Deadline time) {
-  if (job->timer) {
-    timers_.erase(*job->timer);
+  job->next_look = time;
+  Batch& batch = *job->batch;
+  if (batch.timer && (*batch.timer)->first <= time) {
+    return;
   }
-  job->timer = timers_.emplace_hint(timers_.end(), time, job);
+  if (batch.timer) {
+    timers_.erase(*batch.timer);
+  }
+  batch.timer = timers_.emplace_hint(timers_.end(), time, std::shared_ptr<Batch>(job, &batch));
   if (time < next_timer_) {
     next_timer_ = time;
     timers_changed_.notify_one();
+  }
+}
+
+// Gives the loan, for the caller to settle.
+std::shared_ptr<Loan> Fetcher::end(Job& job) {
+  if (Batch& batch = *job.batch; --batch.unanswered == 0 && batch.timer) {
+    timers_.erase(*std::exchange(batch.timer, std::nullopt));
+  }
+  return std::exchange(job.loan, nullptr);
+}
+
+void Fetcher::look_again(const std::shared_ptr<Batch>& batch, Deadline now) {
+  batch->timer.reset();
+  for (Job& each : batch->jobs) {
+    if (const std::shared_ptr<Job> job(batch, &each); job->loan) {
+      job->next_look <= now ? look_again(job, now) : look_again_at(job, job->next_look);
+    }
   }
 }
 
@@ -334,7 +371,7 @@ void Fetcher::look_again(const std::shared_ptr<Job>& job, Deadline now) {
       damaged_.clear();
     }
     job->loan->error = is_damaged ? damaged(page) : unavailable(page, behind);
-    std::exchange(job->loan, nullptr)->answered.advance(1);
+    end(*job)->answered.advance(1);
     return;
   }
   job->refused.clear();
@@ -347,11 +384,13 @@ void Fetcher::run_timers(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Deadline now = Clock::now();
     while (!timers_.empty() && timers_.begin()->first <= now) {
-      const std::shared_ptr<Job> job = std::move(timers_.extract(timers_.begin()).mapped());
-      job->timer.reset();
-      look_again(job, now);
+      const std::shared_ptr<Batch> batch = std::move(timers_.extract(timers_.begin()).mapped());
+      look_again(batch, now);
     }
-    flush();
+    {
+      runtime::WakeBatch wakes;
+      flush(wakes);
+    }
     const Deadline wake = timers_.empty() ? now + 1h : timers_.begin()->first;
     next_timer_ = wake;
     timers_changed_.wait_until(lock, stop, wake, [&] { return next_timer_ < wake; });
@@ -376,8 +415,7 @@ std::shared_ptr<Loan> Fetcher::take_answer(Peer& peer, const Answer& answer, Dea
   }
   if (answer.kind == Answer::Kind::kPage) {
     damaged_.erase(job->loan->page);
-    timers_.erase(*job->timer);
-    return std::exchange(job->loan, nullptr);
+    return end(*job);
   }
   if (answer.kind == Answer::Kind::kBehind) {
     job->last_hope = now;
@@ -394,6 +432,7 @@ std::shared_ptr<Loan> Fetcher::take_answer(Peer& peer, const Answer& answer, Dea
 void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> answers) {
   std::vector<std::shared_ptr<Loan>> loans;
   loans.reserve(answers.size());
+  runtime::WakeBatch wakes;
   {
     const std::scoped_lock lock(mutex_);
     const Deadline now = Clock::now();
@@ -413,9 +452,8 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
     for (const Answer& answer : answers) {
       loans.push_back(take_answer(peer, answer, now));
     }
-    flush();
+    flush(wakes);
   }
-  runtime::WakeBatch wakes;
   for (std::size_t each = 0; each < loans.size(); ++each) {
     if (Loan* loan = loans[each].get()) {
       loan->packed = answers[each].packed;
@@ -428,6 +466,7 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
 }
 
 void Fetcher::lose_line(Peer& peer) {
+  runtime::WakeBatch wakes;
   const std::scoped_lock lock(mutex_);
   peer.connected = false;
   for (const auto& [ticket, asked] : std::exchange(peer.unanswered, {})) {
@@ -437,7 +476,7 @@ void Fetcher::lose_line(Peer& peer) {
       dispatch(asked.job, Clock::now());
     }
   }
-  flush();
+  flush(wakes);
 }
 
 }  // namespace baton::paging

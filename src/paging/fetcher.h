@@ -64,18 +64,21 @@ class Fetcher final : public pages::PageSource {
 
  private:
   struct Job;
+  struct Batch;
   struct Peer;
 
   // These need mutex_. Questions that are dispatched leave together, at flush().
   void note_asker(const runtime::Task& task);
   Duration choose_pause() const;
-  void flush();
+  void flush(runtime::WakeBatch& wakes);
   void dispatch(const std::shared_ptr<Job>& job, Deadline now);
   bool is_damaged_everywhere(const Job& job) const;
   const Peer* usual_copy_of(PageId page) const;
   Peer* choose(const Job& job, Deadline now) const;
   void look_again_at(const std::shared_ptr<Job>& job, Deadline time);
+  std::shared_ptr<pages::Loan> end(Job& job);
   void look_again(const std::shared_ptr<Job>& job, Deadline now);
+  void look_again(const std::shared_ptr<Batch>& batch, Deadline now);
   std::shared_ptr<pages::Loan> take_answer(Peer& peer, const Answer& answer, Deadline now);
 
   void hear(Peer& peer, const Report& report, std::span<const Answer> answers);
@@ -97,7 +100,7 @@ class Fetcher final : public pages::PageSource {
   std::array<const runtime::Task*, 8> last_askers_{};  // Only to compare.
   int asks_by_those_ = 0;
   std::set<PageId> damaged_;  // Some of those whose last loan failed with XX001.
-  std::multimap<Deadline, std::shared_ptr<Job>> timers_;  // Each unanswered job, once.
+  std::multimap<Deadline, std::shared_ptr<Batch>> timers_;  // Each with an unanswered job, once.
   Deadline next_timer_ = kNever;                          // When the timers' thread will wake.
   std::condition_variable_any timers_changed_;
   std::jthread timer_thread_;

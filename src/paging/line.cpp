@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
 #include <vector>
 
 #include "paging/urgency.h"
@@ -16,6 +17,9 @@ Line::Line(Dial dial, Callbacks callbacks)
 
 void Line::ask(const Question& question) {
   const std::scoped_lock lock(mutex_);
+  if (messages_.empty()) {
+    owes_ring_ = true;
+  }
   if (messages_.empty() || messages_.back().size() >= kMessageBytes) {
     messages_.emplace_back();
   }
@@ -24,9 +28,29 @@ void Line::ask(const Question& question) {
   is_urgent_.store(question.is_from_primary, std::memory_order_relaxed);
 }
 
-void Line::flush(Duration pause) {
+void Line::flush(Duration pause, runtime::WakeBatch& wakes) {
   pause_.store(pause, std::memory_order_relaxed);
-  asked_.notify_one();
+  if (owes_ring_ && owes_ring_.exchange(false)) {
+    ring(wakes);
+  }
+}
+
+void Line::ring(runtime::WakeBatch& wakes) { bell_.advance(++rings_, wakes); }
+
+// Empty if there is none by the deadline, or at a stop.
+std::string Line::take_message(Deadline deadline, const std::stop_token& stop, bool& has_more) {
+  while (true) {
+    const std::uint64_t rung = bell_.value();
+    if (const std::scoped_lock lock(mutex_); !messages_.empty()) {
+      std::string message = std::move(messages_.front());
+      messages_.pop_front();
+      has_more = !messages_.empty();
+      return message;
+    }
+    if (stop.stop_requested() || !bell_.wait(rung + 1, deadline, runtime::Interruptible::kNo)) {
+      return {};
+    }
+  }
 }
 
 void Line::run(const std::stop_token& stop) {
@@ -41,7 +65,7 @@ void Line::run(const std::stop_token& stop) {
     callbacks_.broke();
     std::unique_lock lock(mutex_);
     messages_.clear();
-    asked_.wait_for(lock, stop, kReportInterval / 2, [] { return false; });
+    std::condition_variable_any().wait_for(lock, stop, kReportInterval / 2, [] { return false; });
   }
 }
 
@@ -63,20 +87,20 @@ void Line::converse(replication::Channel& channel) {
 
 void Line::send_questions(replication::Channel& channel, const std::stop_token& stop) {
   Urgency urgency("page asker");
+  const std::stop_callback ends_wait(stop, [this] {
+    runtime::WakeBatch wakes;
+    ring(wakes);
+  });
   try {
     for (Deadline report_due{}; !stop.stop_requested();) {
       if (Clock::now() >= report_due) {
         channel.send({}, after(kSilenceLimit));
         report_due = after(kReportInterval);
       }
-      std::unique_lock lock(mutex_);
-      if (asked_.wait_until(lock, stop, report_due,
-                            [this]() REQUIRES_LOCK(mutex_) { return !messages_.empty(); })) {
-        const std::string message = std::move(messages_.front());
-        messages_.pop_front();
+      bool has_more = false;
+      if (const std::string message = take_message(report_due, stop, has_more); !message.empty()) {
         const Deadline next_message =
-            after(messages_.empty() ? pause_.load(std::memory_order_relaxed) : Duration::zero());
-        lock.unlock();
+            after(has_more ? Duration::zero() : pause_.load(std::memory_order_relaxed));
         urgency.set(is_urgent_.load(std::memory_order_relaxed));
         channel.send(message, kNever);  // If the lender is silent too, the other thread hangs up.
         std::this_thread::sleep_until(next_message);  // Meanwhile, asking wakes nobody.

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -16,6 +15,7 @@
 #include "base/thread_mutex.h"
 #include "paging/messages.h"
 #include "replication/channel.h"
+#include "runtime/sync.h"
 
 namespace baton::paging {
 
@@ -34,19 +34,24 @@ class Line {
 
   // Call only between `heard` and `broke`. The question may not leave until flush().
   void ask(const Question& question);
-  // After that message, questions gather for `pause`.
-  void flush(Duration pause);
+  // Lets them leave. After that message, questions gather for `pause`. The line's thread is woken
+  // through `wakes`, so that it does not take the core of a caller who still holds a lock.
+  void flush(Duration pause, runtime::WakeBatch& wakes);
 
  private:
   void run(const std::stop_token& stop);
   void converse(replication::Channel& channel);
+  void ring(runtime::WakeBatch& wakes);
+  std::string take_message(Deadline deadline, const std::stop_token& stop, bool& has_more);
   void send_questions(replication::Channel& channel, const std::stop_token& stop);
 
   const Dial dial_;
   const Callbacks callbacks_;
   ThreadMutex mutex_;
-  std::condition_variable_any asked_;
   std::deque<std::string> messages_ GUARDED_BY_LOCK(mutex_);
+  std::atomic<bool> owes_ring_ = false;  // The sender may not know of the first message.
+  std::atomic<std::uint64_t> rings_ = 0;
+  runtime::Watermark bell_;
   std::atomic<unsigned> protocol_ = 0;
   std::atomic<Duration> pause_{};
   std::atomic<bool> is_urgent_ = false;  // The last question was a primary's.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "tree/descent.h"
 #include "tree/excerpt.h"
 
 namespace baton::tree {
@@ -11,20 +10,31 @@ bool RowLoans::add(std::size_t number, PageId leaf, std::string_view key) {
   if (!forest_.pool.bypass().suits(leaf)) {
     return false;
   }
-  numbers_.push_back(number);
-  pages::Loan& loan = *loans_.emplace_back(std::make_shared<pages::Loan>());
-  loan.page = leaf;
-  loan.wish = Wish{tree_, key}.encode();
+  rows_.push_back({number, leaf, key});
   return true;
 }
 
+void RowLoans::ask() {
+  if (rows_.empty()) {
+    return;
+  }
+  loans_ = std::make_shared_for_overwrite<pages::Loan[]>(rows_.size());
+  absl::InlinedVector<std::shared_ptr<pages::Loan>, kLookupsInFlight> each;
+  for (pages::Loan* loan = loans_.get(); const Row& row : rows_) {
+    loan->page = row.leaf;
+    loan->wish = Wish{tree_, row.key}.encode();
+    each.emplace_back(loans_, loan++);
+  }
+  forest_.pool.bypass().ask(each);
+}
+
 Lookup RowLoans::take(std::size_t number, std::string_view key, Stamp& stamp, std::string& value) {
-  const auto found = std::ranges::lower_bound(numbers_, number);
-  if (found == numbers_.end() || *found != number) {
+  const auto found = std::ranges::lower_bound(rows_, number, {}, &Row::number);
+  if (found == rows_.end() || found->number != number) {
     return Lookup::kLeafChanged;
   }
   pages::Bypass& bypass = forest_.pool.bypass();
-  pages::Loan& loan = *loans_[found - numbers_.begin()];
+  pages::Loan& loan = loans_[found - rows_.begin()];
   const Lookup lookup = copy_entry(await_excerpts(bypass, loan).front(), stamp, value);
   if (lookup == Lookup::kFound) {
     forest_.rows.offer(
