@@ -7,7 +7,9 @@
 
 #include "base/cpu.h"
 #include "base/ids.h"
+#include "pgwire/polling_allowance.h"
 #include "runtime/heap.h"
+#include "runtime/idle_workers.h"
 #include "runtime/interrupts.h"
 #include "runtime/task.h"
 #include "types/type_oids.h"
@@ -370,6 +372,10 @@ void Conversation::parse(MessageReader body) {
   const std::string_view text = body.string();
   const std::vector<types::TypeId> types = read_types(body);
   body.expect_end();
+  if (!name.empty()) {
+    thread_local PollingAllowance allowance;
+    runtime::stay_awake(allowance.take(Clock::now()));
+  }
   session_.prepare(name, text, types);
   channel_.write('1').finish();
 }
