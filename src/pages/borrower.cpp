@@ -230,7 +230,6 @@ Frame* Borrower::borrow(const Sought& sought, Form form, runtime::Interruptible 
 }
 
 void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
-  const runtime::Waiting waiting(kPageRead);
   const auto check_running = [&] {
     if (interruptible == runtime::Interruptible::kYes || stopped_) {
       runtime::Task::current().check_interrupt();  // A session has been told why.
@@ -240,6 +239,7 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
     }
   };
   if (loan.answered.value() == 0) {
+    const runtime::Waiting waiting(kPageRead);
     const Deadline asked = Clock::now();
     while (!loan.answered.wait(1, after(kStopCheck), runtime::Interruptible::kNo)) {
       check_running();
@@ -253,18 +253,22 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
   }
   schedule_point("borrow.answered");
   tally_.bytes_borrowed += loan.packed.size();
-  const Deadline began = Clock::now();
-  for (Deadline until = began + kStopCheck;
-       !replayer_.wait(loan.reflects.position, until) ||
-       (log_.appended() < loan.proof.position &&
-        !log_.wait_saved(loan.proof.position, until, runtime::Interruptible::kNo));
-       until = after(kStopCheck)) {
-    check_running();
-    if (Clock::now() > began + kLongestReplayWait) {
-      throw unusable(loan.page, "this node's log is too far behind it");
+  const auto has_log_by = [&](Deadline until) {
+    return replayer_.wait(loan.reflects.position, until) &&
+           (log_.appended() >= loan.proof.position ||
+            log_.wait_saved(loan.proof.position, until, runtime::Interruptible::kNo));
+  };
+  if (!has_log_by(Deadline{})) {
+    const runtime::Waiting waiting(kPageRead);
+    const Deadline began = Clock::now();
+    while (!has_log_by(after(kStopCheck))) {
+      check_running();
+      if (Clock::now() > began + kLongestReplayWait) {
+        throw unusable(loan.page, "this node's log is too far behind it");
+      }
     }
+    runtime::note_wait(kLoanAheadOfLog, Clock::now() - began);
   }
-  runtime::note_wait(kLoanAheadOfLog, Clock::now() - began);
   if (points_.at(loan.reflects.position) != loan.reflects || !agrees_with(loan.proof)) {
     throw unusable(loan.page, "that node has another log");
   }

@@ -62,9 +62,7 @@ bool ScanLoans::copy_leaf(const Target& target, PageBuffer& copy, const Need& ne
   while (!leaves_.empty() && is_passed(leaves_.front(), target)) {
     if (const Leaf& passed = leaves_.front();
         passed.run != nullptr && passed.place_in_run + 1 == passed.run->leaves) {
-      passed.run->reads = {};
-      spare_ = std::move(passed.run->stored);
-      runs_.pop_front();
+      end_first_run();
     }
     leaves_.pop_front();
   }
@@ -86,6 +84,17 @@ bool ScanLoans::copy_leaf(const Target& target, PageBuffer& copy, const Need& ne
   }
   const std::string_view excerpt = leaf.run->await(leaf.place_in_run);
   return !excerpt.empty() && copy_needed(excerpt, target, need, copy);
+}
+
+void ScanLoans::end_first_run() {
+  Run& run = *runs_.front();
+  if (!run.loan) {
+    run.reads = {};
+    spare_ = std::move(run.stored);
+  } else if (!run.excerpts.empty() && !runtime::heap::is_tight()) {
+    spare_.push_back(std::move(run.loan->packed));
+  }
+  runs_.pop_front();
 }
 
 bool ScanLoans::may_be_outdated() const {
@@ -174,6 +183,11 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
       run = runs_.emplace_back(std::make_unique<Run>(pool)).get();
       run->loan = std::make_shared<pages::Loan>();
       loans.emplace_back(run->loan)->page = leaf->page;
+      if (!spare_.empty()) {
+        run->loan->packed = std::move(spare_.back());
+        run->loan->packed.clear();
+        spare_.pop_back();
+      }
     }
     leaf->run = run;
     leaf->place_in_run = run->add_leaf();
@@ -186,6 +200,7 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
     }
     pool.bypass().ask(loans);
   }
+  spare_.clear();
   pool.fetch(for_pool);
 }
 

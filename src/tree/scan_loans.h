@@ -42,6 +42,7 @@ class ScanLoans {
 
   bool is_passed(const Leaf& leaf, const Target& target) const;
   bool is_last(const Leaf& leaf, const Need& need) const;
+  void end_first_run();
   void plan(const Target& from, const Need& need);
   void list_leaves(const Target& from, const Need& need, std::size_t most, std::size_t room);
   void ask(std::size_t first, const Need& need);
@@ -53,7 +54,9 @@ class ScanLoans {
   const bool is_from_disk_ = forest_.pool.bypass().is_from_disk();
   std::deque<Leaf> leaves_;
   std::deque<std::unique_ptr<Run>> runs_;  // Of those leaves, in their order.
-  std::vector<std::string> spare_;         // What the last run to end had its excerpts in.
+  // What runs that have ended had their excerpts in: the last from the disk, or all that were lent.
+  // A large answer would otherwise be taken from the kernel by one thread, and returned by another.
+  std::vector<std::string> spare_;
   std::size_t last_batch_ = 0;
   std::size_t next_batch_ = kFirstLeaves;
 };
