@@ -22,7 +22,8 @@ LARGE: dict[str, dict[str, object]] = {
     "100gb": {"accounts": 410_000_000, "memory": "10GB", "replica_memory": "2GB",
               "page_server_memory": "38GB", "seconds": 180},
     "100gb-on-disk": {"accounts": 410_000_000, "memory": "2GB", "replica_memory": "512MB",
-                      "page_server_memory": "13GB", "seconds": 180, "clients": 1024},
+                      "page_server_memory": "13GB", "seconds": 180, "clients": 1024,
+                      "borrowing_replicas": 9},
     "10gb": {"accounts": 41_000_000, "memory": "1GB", "replica_memory": "400MB",
              "page_server_memory": "3800MB", "seconds": 60},
     # A twentieth of 100gb-on-disk, in data, memory and every rate.
@@ -214,9 +215,11 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     defaults["dump_on"] = "replicas" if given["engine"] == "baton" else "replica"
     if given["primary"]:
         given["replicas"] = len(given["replica"])
-        defaults["client_cores"] = cores
+        defaults.update(client_cores=cores, folder=None)
     elif given["replica"]:
         parser.error("--replica needs --primary")
+    if given["replicas"] is not None:
+        defaults["borrowing_replicas"] = 0
     if given["spread"] and (not given["replica"] or given["engine"] != "baton"):
         parser.error("--spread needs Baton's --primary and --replica")
     if given["part"] is not None and not (given["spread"]
