@@ -40,7 +40,7 @@ constexpr int kAsksWithoutCrowd = 16;
 constexpr Duration kBetweenUrgentMessages = 200us;
 constexpr Duration kBetweenMessages = 1ms;
 constexpr std::size_t kQuestionsForEachPause = 12;
-constexpr std::size_t kMostPauses = 3;
+constexpr std::size_t kMostPauses = 6;
 // A primary's cores and network are what limit writes, and each lender gets messages of its own. So
 // with more lenders it pauses longer, and sends no more in all than to two. With eight, that gave
 // 15% more commits (journal/the-ceiling-on-separate-machines.md).
