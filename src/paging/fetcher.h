@@ -101,7 +101,7 @@ class Fetcher final : public pages::PageSource {
   int asks_by_those_ = 0;
   std::set<PageId> damaged_;  // Some of those whose last loan failed with XX001.
   std::multimap<Deadline, std::shared_ptr<Batch>> timers_;  // Each with an unanswered job, once.
-  Deadline next_timer_ = kNever;                          // When the timers' thread will wake.
+  Deadline next_timer_ = kNever;                            // When the timers' thread will wake.
   std::condition_variable_any timers_changed_;
   std::jthread timer_thread_;
 };
