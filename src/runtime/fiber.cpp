@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "runtime/lock_holders.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
@@ -36,7 +37,22 @@ bool Fiber::resume() {
 void Fiber::block(Deadline deadline) {
   worker_->wake_by(*this, deadline);
   const AdmissionQueue::Parked parked(worker_->admission_queue(), *this);
+  const bool is_next = std::exchange(expects_turn, false);
+  if (!is_next && !holds_awaited_locks()) [[likely]] {
+    return suspend();
+  }
+  // A distant client's turnaround is not worth a core.
+  constexpr Duration kLongestForMessage = std::chrono::microseconds(300);
+  const Vigils::For what = is_next ? Vigils::For::kTurn : Vigils::For::kMessage;
+  const Deadline began = Clock::now();
+  worker_->vigils().begin(what, began + (is_next          ? kLongestForTurn
+                                         : waits_briefly_ ? kLongestForMessage
+                                                          : Duration::zero()));
   suspend();
+  worker_->vigils().end(what);
+  if (!is_next) {
+    waits_briefly_ = worker_->now() < began + 2 * kLongestForMessage;
+  }
 }
 
 bool Fiber::make_runnable(Turn new_turn) {

@@ -57,6 +57,8 @@ class Fiber final : public Task,
     worked = keeps_place_until = {};
   }
 
+  bool holds_awaited_locks() const { return holds_locks && *heap_account.awaited_locks > 0; }
+
   heap::Account heap_account;
   WaitSlot wait_slot = nullptr;
   int latches = 0;  // That it holds (delay.h).
@@ -74,6 +76,7 @@ class Fiber final : public Task,
   bool is_unhurried = false;
   int uncancellable = 0;  // Counts its Uncancellables.
   bool holds_locks = false;
+  bool expects_turn = false;  // During its next wait.
   Deadline timer = kNever;
   Deadline admitted_at{};      // Its last request.
   bool may_read = true;        // It has waited for a page since then, or is new.
@@ -94,6 +97,7 @@ class Fiber final : public Task,
   absl::AnyInvocable<void()> body_;
   Context context_;
   int costliness_ = 0;
+  bool waits_briefly_ = true;  // When it last did so with a lock that others waited for.
 };
 
 }  // namespace baton::runtime

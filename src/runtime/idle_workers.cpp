@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "runtime/thread.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
@@ -16,9 +15,7 @@ unsigned worker_number() { return Worker::current() != nullptr ? Worker::current
 bool is_on_worker() { return Fiber::running() != nullptr; }
 
 void stay_awake(Duration duration) {
-  constexpr unsigned kLeastCores = 4;
-  static const bool can_spare_one = count_cores_of_process() >= kLeastCores;
-  Worker::current()->stay_awake(can_spare_one ? duration : Duration::zero());
+  Worker::current()->stay_awake(can_spare_core_to_poll() ? duration : Duration::zero());
 }
 
 bool is_idle(unsigned worker) { return Worker::current()->siblings[worker]->is_asleep(); }

@@ -159,6 +159,16 @@ void note_holding_locks(bool holds) {
 
 bool is_holding_locks() { return Fiber::running() != nullptr && Fiber::running()->holds_locks; }
 
+bool holds_awaited_locks() {
+  return Fiber::running() != nullptr && Fiber::running()->holds_awaited_locks();
+}
+
+void expect_turn() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->expects_turn = true;
+  }
+}
+
 void let_holders_pass() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->worker().yield_to_holders(*fiber);

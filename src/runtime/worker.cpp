@@ -18,6 +18,7 @@ namespace {
 
 // How long a busy worker goes without looking at its sockets.
 constexpr Duration kPollInterval = std::chrono::microseconds(150);
+constexpr Duration kPollIntervalInVigil = std::chrono::microseconds(8);
 constexpr Duration kLongestRound = std::chrono::microseconds(600);
 constexpr Duration kLongestUnseenBeforeNap = std::chrono::microseconds(60);
 // More time than this between yield points mostly means that the system gave the core to another
@@ -113,7 +114,9 @@ void Worker::gather() {
   if (next == kRestOfRound || ready_.empty()) {
     return;
   }
-  if (now_ - last_poll_ >= (rhythm_.allows_rounds() ? kLongestRound : kPollInterval)) {
+  if (now_ - last_poll_ >= (vigils_.await_message(now_) ? kPollIntervalInVigil
+                            : rhythm_.allows_rounds()   ? kLongestRound
+                                                        : kPollInterval)) {
     poll(0);
   }
   begin_round();
@@ -264,7 +267,7 @@ int attach_to_worker(Poller& poller) {
 }
 
 void Worker::sleep() {
-  if (now_ < awake_until_) {
+  if (now_ < awake_until_ || vigils_.forbid_sleep(now_)) {
     return poll(0);
   }
   // Requests that came during the round can still make the next batch.

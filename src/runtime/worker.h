@@ -20,6 +20,7 @@
 #include "runtime/poller.h"
 #include "runtime/rhythm.h"
 #include "runtime/run_queue.h"
+#include "runtime/vigils.h"
 
 namespace baton::runtime {
 
@@ -60,7 +61,8 @@ class Worker {
 
   // From one of this worker's fibers.
   void wake_by(Fiber& fiber, Deadline deadline);
-  void stay_awake(Duration duration) { awake_until_ = now_ + duration; }
+  void stay_awake(Duration duration) { awake_until_ = std::max(awake_until_, now_ + duration); }
+  Vigils& vigils() { return vigils_; }
   Duration busy_time() const { return busy_time_; }
   void yield(Fiber& fiber);
   void yield_if_due(Fiber& fiber);
@@ -100,6 +102,7 @@ class Worker {
   RunQueue ready_;
   AdmissionQueue admission_queue_{ready_};
   Rhythm rhythm_;
+  Vigils vigils_;
   Poller* poller_ = nullptr;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
   Deadline now_;              // When the running fiber was resumed.

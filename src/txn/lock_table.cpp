@@ -25,6 +25,8 @@ constexpr Duration kChecksOfOneThatGivesWay = 10ms;
 // So many turns ahead is time enough to read a few pages, and too little to lose them again.
 constexpr std::size_t kTurnsOfNotice = 32;
 constexpr std::uint32_t kGrantsBetweenNotices = 8;
+// After a shorter turn, waking the next waiter early would only cost a system call.
+constexpr Duration kShortestTurnWorthWarning = 100us;
 
 enum class Blockers : bool { kHolders, kHoldersAndQueue };
 
@@ -82,6 +84,7 @@ struct Lock {
   Queue waiters;
   std::uint64_t next_serial = 0;
   std::uint32_t grants_to_waiters = 0;
+  Deadline last_grant{};    // To a waiter that had others behind it.
   LockModes awaited_modes;  // At any time in this lock's life.
 
   LockName name() const { return {tree, key, writer}; }
@@ -155,6 +158,7 @@ struct Lock {
         waiters.splice(position, waiters, behind);
       }
     }
+    locker.is_next = waiters.size() == 1;
     if (waiters.size() == 1) {
       tell_holders_of_queue();
     }
@@ -172,8 +176,21 @@ struct Lock {
     add_holder(waiter, waiter.awaited_mode, waiter.task, !waiter.insists);
     wakes.unpark(*waiter.task, runtime::Turn::kNext);
     waiter.awaited = nullptr;
+    warn_next(wakes);
     if (++grants_to_waiters % kGrantsBetweenNotices == 0) {
       give_notice(wakes);
+    }
+  }
+  // Its core then wakes during this turn, and not between the two.
+  void warn_next(runtime::WakeBatch& wakes) {
+    if (waiters.empty()) {
+      return;
+    }
+    const Deadline now = Clock::now();
+    if (const Duration turn = now - std::exchange(last_grant, now);
+        turn > kShortestTurnWorthWarning && turn < 2 * runtime::kLongestForTurn) {
+      waiters.front().is_next = true;
+      wakes.unpark(*waiters.front().task);
     }
   }
   void give_notice(runtime::WakeBatch& wakes) {
@@ -454,6 +471,9 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
   Courtesy courtesy;
   while (true) {
     const Deadline courtesy_step = limits.considerate ? courtesy.next_step() : kNever;
+    if (locker.is_next.exchange(false)) {
+      runtime::expect_turn();
+    }
     task.park_until(std::min({limits.deadline, deadlock_check, courtesy_step}));
     if (locker.turn_is_near.exchange(false)) {
       runtime::note_holding_locks(true);  // Or its reads could outlast the notice.

@@ -61,6 +61,7 @@ struct Locker : boost::intrusive::list_base_hook<> {
   // Runs shortly before its turn in a long queue, so that it will hold the lock only briefly.
   std::function<void()> before_turn;
   std::atomic<bool> turn_is_near = false;
+  std::atomic<bool> is_next = false;  // It has come to the head of a queue that is moving, or new.
   // It looks for a deadlock sooner and more often than others, who leave the error to it.
   std::atomic<bool> gives_way = false;
   const runtime::heap::AwaitedLocks awaited_holds = runtime::heap::awaited_locks_of_caller();

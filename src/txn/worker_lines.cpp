@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/idle_workers.h"
+#include "runtime/lock_holders.h"
 
 namespace baton::txn {
 namespace {
@@ -64,6 +65,9 @@ void WorkerLines::ask_for(std::uint64_t round) {
   line->wanted_ = std::max(line->wanted_, round);
   if (line->is_waiting_) {
     line->task_.unpark();
+    if (runtime::holds_awaited_locks()) {
+      runtime::let_holders_pass();
+    }
   }
 }
 

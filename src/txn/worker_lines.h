@@ -48,7 +48,8 @@ class WorkerLines {
   // Questions that no line takes, or keeps, raise `passed_on` to their round.
   explicit WorkerLines(runtime::Watermark& passed_on) : passed_on_(passed_on) {}
 
-  // Never waits.
+  // Never waits. One that holds an awaited lock steps aside for its line to send the question, so
+  // that the answer comes while the caller works.
   void ask_for(std::uint64_t round);
 
   // `open` is called now and then from a fiber whose worker asks often and has no line. It must not
