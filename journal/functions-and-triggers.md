@@ -106,3 +106,4 @@ A body is first bound in a statement of its own, since a binder cannot take back
 
 Of 44 reports on another ledger, the two worst then were a function that takes a row (1,560 times PostgreSQL's CPU) and a filter over one that returns a set (1,200 times). Both are inlined too.
 Arguments were first the columns of an enclosing scope. That would have made `sum($1)` in a body an aggregate of that scope, so they are now the body's variables.
+A tester then found that `ROLLUP` made an argument NULL if it equalled another that was a key. Such bodies stay calls.

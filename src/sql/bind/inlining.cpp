@@ -7,6 +7,7 @@
 
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
+#include "catalog/routine_reach.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
@@ -184,6 +185,12 @@ bool passes_trial(const Binder& binder, const ExprList& args,
   return false;  // The call will say so, if it is ever made.
 }
 
+// Those make NULL whatever equals a key, and two arguments may be equal.
+bool may_have_grouping_sets(const Routine& routine) {
+  return std::ranges::any_of(std::array{"rollup", "cube", "grouping"},
+                             [&](const char* word) { return catalog::mentions(routine, word); });
+}
+
 ast::QueryPtr only_query_of(const Routine& routine) try {
   auto statements = parse(routine.body);
   auto* query = statements.size() == 1 ? std::get_if<ast::QueryPtr>(&statements[0].node) : nullptr;
@@ -259,7 +266,7 @@ RelPtr inline_rows(Binder& binder, const bound::SetCall& set) {
     types.push_back(binder.statement.type_of(id));
   }
   if (!may_be_inlined(binder, *routine, args) || !std::ranges::all_of(args, is_fixed) ||
-      !std::ranges::all_of(types, is_plain)) {
+      !std::ranges::all_of(types, is_plain) || may_have_grouping_sets(*routine)) {
     return nullptr;
   }
   ast::QueryPtr body = only_query_of(*routine);
