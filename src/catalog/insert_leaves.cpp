@@ -34,6 +34,7 @@ txn::KeyInTree& InsertLeaves::next_key(TreeId tree) {
   next.tree = tree;
   next.key.clear();
   next.is_unused = false;
+  next.rows = {};
   return next;
 }
 
@@ -64,7 +65,9 @@ bool InsertLeaves::add(std::span<const types::Value> row) try {
   for (auto& [key, finder] : parents_) {
     if (gather_key(key->columns, row, values_) == 0) {
       if (const auto place = finder.locate(values_)) {
-        next_key(place->first).key = place->second;
+        txn::KeyInTree& added = next_key(place->first);
+        added.key = place->second;
+        added.rows = finder.parents_tree();
       }
     }
   }

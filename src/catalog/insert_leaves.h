@@ -21,10 +21,13 @@ class InsertLeaves {
   // Both must outlive it.
   InsertLeaves(const Catalog& catalog, const Table& table);
 
+  // For a statement that will write its own entries later, in order.
+  void keep_to_parents() { indexes_.clear(); }
+
   // Call before each group of rows. While fetching has found nothing to overlap, it is mostly no.
   bool is_worth_trying() {
     rest_left_ = std::max(rest_left_ - 1, 0);
-    return rest_left_ == 0;
+    return rest_left_ == 0 && (!indexes_.empty() || !parents_.empty());
   }
   // Notes the keys of a row, which has a value for each column position. Returns whether there is
   // room for another's.

@@ -35,6 +35,8 @@ class ParentFinder {
     return make_key(values) ? std::optional(std::pair(index_->tree, std::string_view(key_)))
                             : std::nullopt;
   }
+  // The tree with the row for the key that was last located.
+  TreeId parents_tree() const { return parent_->tree; }
 
  private:
   // False if no row can have it.

@@ -362,10 +362,10 @@ void TableWriter::Impl::erase_entries(const WriteContext& context, std::size_t t
                                       std::span<const std::string_view> keys) {
   constexpr std::size_t kKeysBetweenYields = 32;
   IndexEntries& index = indexes_[tree - 1];
-  if (!txn::is_private(index.index().tree)) {
-    context.transaction().store().fetch_leaves(index.index().tree, keys);
-  }
-  for (std::size_t i = 0; i < keys.size(); ++i) {
+  for (std::size_t i = 0, prepared = 0; i < keys.size(); ++i) {
+    if (i == prepared) {
+      prepared += context.transaction().store().prepare_leaves(index.index().tree, keys.subspan(i));
+    }
     if (i % kKeysBetweenYields == 0) {
       runtime::yield_point();
     }

@@ -188,6 +188,23 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
 
 void TableWriter::Impl::write_entries(const WriteContext& context, std::size_t tree,
                                       std::span<const txn::Entry> entries, std::size_t& written) {
+  txn::Store& store = context.transaction().store();
+  const std::uint64_t misses = store.page_misses();
+  if (std::exchange(misses_seen_, misses) == misses) {
+    return write_prepared(context, tree, entries, written);
+  }
+  std::vector<std::string_view> keys(entries.size());
+  std::ranges::transform(entries, keys.begin(), &txn::Entry::key);
+  const TreeId id = tree == 0 ? table_.tree : indexes_[tree - 1].index().tree;
+  for (std::size_t first = 0; first < entries.size();) {
+    const std::size_t count = store.prepare_leaves(id, std::span(keys).subspan(first));
+    write_prepared(context, tree, entries.subspan(first, count), written);
+    first += count;
+  }
+}
+
+void TableWriter::Impl::write_prepared(const WriteContext& context, std::size_t tree,
+                                       std::span<const txn::Entry> entries, std::size_t& written) {
   if (tree == 0) {
     if (const std::size_t count = rows_.insert_all(context, entries, written);
         count < entries.size()) {

@@ -163,6 +163,9 @@ class TableWriter::Impl {
                     std::string_view row_key);
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                     const txn::Entry& entry);
+  // As write_entries(), but it reads each leaf when it comes to it.
+  void write_prepared(const WriteContext& context, std::size_t tree,
+                      std::span<const txn::Entry> entries, std::size_t& written);
   void insert_new_rows_entry(const WriteContext& context, IndexEntries& index, Row row,
                              std::string_view row_key, bool row_key_is_unused);
   std::optional<txn::Entry> old_entry_of(const WriteContext& context, IndexEntries& index,
@@ -218,6 +221,7 @@ class TableWriter::Impl {
   std::string old_entry_;
   std::string new_entry_;
   std::string found_;
+  std::uint64_t misses_seen_ = 0;  // The node's, when entries were last written.
 };
 
 }  // namespace baton::catalog

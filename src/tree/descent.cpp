@@ -245,7 +245,8 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
                   (scope == Scope::kEntry && can_answer(forest, children[i], keys[i])))) {
         leaves[i].reset();
       } else {
-        was_absent[i] = level == 0 && scope == Scope::kEntry;
+        was_absent[i] = level == 0 && scope == Scope::kEntry &&
+                        (absent.empty() || absent.back().page != children[i]);
         absent.push_back({children[i], only_key(level == 0, scope, keys[i])});
       }
     });

@@ -10,6 +10,7 @@
 #include "runtime/thread.h"
 #include "tree/absent_leaf.h"
 #include "tree/descent.h"
+#include "tree/rising_keys.h"
 #include "tree/page_format.h"
 #include "tree/page_map.h"
 #include "tree/structure.h"
@@ -244,7 +245,7 @@ std::size_t Store::fetch_leaves(std::span<const KeyInTree> keys) {
   absl::InlinedVector<pages::Sought, 8> absent;
   absl::InlinedVector<const KeyInTree*, 8> sought;
   for (const KeyInTree& each : keys) {
-    const auto& [tree, key, is_unused] = each;
+    const auto& [tree, key, is_unused, rows] = each;
     if (const auto leaf = tree::guess_leaf(core_->forest, tree, key);
         leaf && !pool.is_cached(*leaf) &&
         (pool.room_if_absent(*leaf) < key.size() + kUsualEntryOverhead ||
@@ -256,18 +257,26 @@ std::size_t Store::fetch_leaves(std::span<const KeyInTree> keys) {
   pool.fetch_for_keys(absent);
   for (std::size_t i = 0; i < absent.size(); ++i) {
     // One that is borrowed has only been asked for.
-    const auto& [tree, key, is_unused] = *sought[i];
+    const auto& [tree, key, is_unused, rows] = *sought[i];
     const pages::ReadGuard leaf = pool.read(absent[i].page, pages::Form::kAny, key);
     if (!is_unused && !key.ends_with('\xFF')) {  // That stands for parts which are not known.
       tree::note_read_for_key(core_->forest, tree, leaf, key);
     }
   }
-  return absent.size();
+  std::vector<KeyInTree> rows;
+  for (const KeyInTree& each : keys) {
+    tree::Stamp stamp;
+    if (std::string row_key;
+        each.rows != TreeId{} && each.rows != each.tree &&
+        tree::read_entry(core_->forest, each.tree, each.key, stamp, row_key) && !stamp.deleted()) {
+      rows.push_back({each.rows, std::move(row_key)});
+    }
+  }
+  return absent.size() + (rows.empty() ? 0 : fetch_leaves(rows));
 }
 
-void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {
-  std::vector<std::optional<pages::ReadGuard>> leaves(keys.size());
-  tree::find_leaves(core_->forest, tree, keys, leaves, tree::Scope::kEntry);
+std::size_t Store::prepare_leaves(TreeId tree, std::span<const std::string_view> rising) {
+  return is_private(tree) ? rising.size() : tree::prepare_leaves(core_->forest, tree, rising);
 }
 
 Lsn Store::published() {

@@ -54,6 +54,8 @@ struct KeyInTree {
   TreeId tree;
   std::string key;
   bool is_unused = false;  // It is for Transaction::insert_unused().
+  // If this is another tree, the entry's value is a key there, and that leaf is wanted too.
+  TreeId rows{};
 };
 
 struct Core;
@@ -147,11 +149,12 @@ class Store {
   std::uint64_t page_misses() const {
     return storage_.tally().misses.load(std::memory_order_relaxed);
   }
-  // Brings the leaves of these keys into memory together. Needs no snapshot, as it reads no entry.
+  // Brings the leaves of these keys into memory together. Needs no snapshot, as it gives no entry.
   // Returns how many were absent.
   std::size_t fetch_leaves(std::span<const KeyInTree> keys);
-  // The same for many keys of one tree, which are likely to share leaves.
-  void fetch_leaves(TreeId tree, std::span<const std::string_view> keys);
+  // The same for the first of many rising keys of one tree, which are about to be changed. Returns
+  // for how many, which is at least one if there are any.
+  std::size_t prepare_leaves(TreeId tree, std::span<const std::string_view> rising);
 
   // The writer of an entry's newest version, finished or not. Zero if the key has no entry.
   TxnId last_writer_of(TreeId tree, std::string_view key);

@@ -142,25 +142,37 @@ void build_from_newest_rows(Edit& edit, const Table& table,
   require_newest_rows(edit, view, table);
 }
 
-// Commits queue behind whatever log is on its way to the replicas, so a build beside writers keeps
-// only a little there. It then goes as fast as the links and disks allow.
+// Commits queue behind whatever log is on its way to the disk and the replicas, so a build beside
+// writers waits for each lot to be saved. Lots grow for as long as that makes them at most half again
+// as slow to save as the least one.
 class Pacer {
  public:
   explicit Pacer(log::Log& log) : log_(log) {}
 
   void count(const txn::Entry& entry) {
     unsaved_bytes_ += entry.key.size() + entry.value.size();
-    if (unsaved_bytes_ >= kMostUnsavedBytes) {
-      log_.wait_saved(log_.appended(), kNever, runtime::Interruptible::kYes);
-      unsaved_bytes_ = 0;
+    if (unsaved_bytes_ < lot_bytes_) {
+      return;
     }
+    const Deadline start = Clock::now();
+    log_.wait_saved(log_.appended(), kNever, runtime::Interruptible::kYes);
+    const Duration waited = Clock::now() - start;
+    if (lot_bytes_ == kLeastLotBytes) {
+      usual_wait_ = usual_wait_ == Duration{} ? waited : (3 * usual_wait_ + waited) / 4;
+    }
+    lot_bytes_ = std::clamp(2 * waited <= 3 * usual_wait_ ? lot_bytes_ * 5 / 4 : lot_bytes_ * 3 / 4,
+                            kLeastLotBytes, kMostLotBytes);
+    unsaved_bytes_ = 0;
   }
 
  private:
-  static constexpr std::size_t kMostUnsavedBytes = 48 << 10;
+  static constexpr std::size_t kLeastLotBytes = 48 << 10;
+  static constexpr std::size_t kMostLotBytes = 1 << 20;
 
   log::Log& log_;
+  std::size_t lot_bytes_ = kLeastLotBytes;
   std::size_t unsaved_bytes_ = 0;
+  Duration usual_wait_{};  // For the least lot.
 };
 
 void watch_room(const Edit& edit) {

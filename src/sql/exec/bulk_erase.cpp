@@ -1,14 +1,12 @@
 #include "sql/exec/bulk_erase.h"
 
-#include <array>
-
 #include "catalog/keys.h"
 #include "runtime/task.h"
 
 namespace baton::sql::exec {
 namespace {
 
-constexpr std::size_t kErasedAtOnce = 256;
+constexpr std::size_t kErasedAtOnce = 4096;
 
 }  // namespace
 
@@ -60,10 +58,10 @@ void BulkErase::finish(const catalog::WriteContext& context) {
 
 void BulkErase::write_some(const catalog::WriteContext& context, std::size_t tree,
                            std::span<const SortEntry> rising, std::size_t& done) {
-  std::array<std::string_view, kErasedAtOnce> keys;
   const std::size_t count = std::min(kErasedAtOnce, rising.size() - done);
+  std::vector<std::string_view> keys(count);
   std::ranges::transform(rising.subspan(done, count), keys.begin(), &SortEntry::key);
-  writer_.erase_entries(context, tree, std::span(keys).first(count));
+  writer_.erase_entries(context, tree, keys);
   done += count;
 }
 

@@ -35,6 +35,8 @@ class Inserting : public Modify {
     assignments_.apply(row, table_row_);
   }
 
+  void fetch_only_parents() { leaves_.keep_to_parents(); }
+
   Assignments assignments_;
 
  private:
@@ -66,9 +68,10 @@ class Insert final : public Inserting {
         return count_inserted(batch.rows);
       }
       bulk_ = std::make_unique<BulkInsert>(writer_, state_.context->workspace, state_.rows_changed);
+      fetch_only_parents();
     }
     for (std::size_t row = 0; row < batch.rows; ++row) {
-      bulk_ ? assignments_.apply(row, table_row_) : take_row(row, batch.rows);
+      take_row(row, batch.rows);
       bulk_ ? bulk_->add(next_write(), table_row_) : writer_.insert(next_write(), table_row_);
       changed(table_row_, batch, row);
     }

@@ -28,7 +28,7 @@ void Foresight::add(PlannedQuery& planned, ReadParameter read) {
   if (!planned.key_sources) {
     planned.key_sources = find_key_sources(*planned.plan->root);
   }
-  for (const auto& [index, is_inserted, parameters] : *planned.key_sources) {
+  for (const auto& [index, is_inserted, rows, parameters] : *planned.key_sources) {
     absl::InlinedVector<types::Value, 4> parts;
     for (const std::size_t position : parameters) {
       const types::Value part = read(position);
@@ -42,6 +42,7 @@ void Foresight::add(PlannedQuery& planned, ReadParameter read) {
     }
     txn::KeyInTree& added = keys_.emplace_back(index->tree);
     added.is_unused = is_inserted && !index->unique;
+    added.rows = rows;
     catalog::append_key(*index, parts, added.key);
     if (parts.size() < index->parts.size() || !index->unique) {
       added.key.push_back('\xFF');

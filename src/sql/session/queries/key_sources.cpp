@@ -44,7 +44,7 @@ void add_key_sources(const plan::Node& node, KeySources& sources) {
     return;  // Most of its partitions will not be read.
   }
   if (const auto* scan = node.as<plan::TableScan>(); scan != nullptr && scan->is_lookup()) {
-    KeySource source{.index = scan->index, .is_inserted = false};
+    KeySource source{.index = scan->index, .is_inserted = false, .rows = scan->table->table->tree};
     if (std::ranges::all_of(scan->prefix, [&](const plan::KeyMatch& match) {
           return match.is_single() && !match.values.empty() &&
                  add_part(match.values[0].get(), source);
