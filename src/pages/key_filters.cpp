@@ -88,7 +88,6 @@ struct KeyFilters::Filter {
 
 KeyFilters::KeyFilters(Frames& frames, ChunkPool& chunks, Use use)
     : frames_(frames),
-      chunks_(chunks),
       use_(frames.format() != nullptr && frames.format()->list_keys != nullptr ? use : Use::kNever),
       most_blocks_(blocks_for_filters(frames.capacity())),
       most_insert_bytes_(std::clamp<std::size_t>(frames.capacity() * 2, 4 << 10, 64 << 10)),
@@ -96,6 +95,8 @@ KeyFilters::KeyFilters(Frames& frames, ChunkPool& chunks, Use use)
       slab_addresses_((kMostFilterSlabs + 1) * sizeof(void*)),
       bits_for_a_key_(kMostBitsForAKey) {
   static_assert(sizeof(Filter) == Filter::kHeadWords * sizeof(FilterWord));
+  // Queues keep what they have once taken, and on a replica would take it long before a failover.
+  chunks.leave_to_filters(is_in_use() ? most_blocks_ : 0);
 }
 
 KeyFilters::~KeyFilters() {
@@ -238,19 +239,8 @@ bool KeyFilters::try_refill(const Filter& head, std::span<const std::uint64_t> h
   return true;
 }
 
-// A small cache is worth more than filters are, so they take little from it. Queues fill faster
-// than filters do, and so are told to leave room well ahead.
-bool KeyFilters::may_borrow() {
-  constexpr std::size_t kAheadFactor = 8;
-  constexpr std::size_t kShareFromCacheDivisor = 5;
-  const std::size_t count = borrowed_.size();
-  return count < most_blocks_ &&
-         count <= chunks_.leave_to_filters(std::min(kAheadFactor * count, most_blocks_)) +
-                      most_blocks_ / kShareFromCacheDivisor;
-}
-
 char* KeyFilters::borrow_block() {
-  Frame* frame = may_borrow() ? frames_.try_take_free(Frames::Take::kLasting) : nullptr;
+  Frame* frame = borrowed_.size() < most_blocks_ ? frames_.try_take_free(Frames::Take::kLasting) : nullptr;
   if (frame == nullptr) {
     return nullptr;
   }
@@ -288,7 +278,7 @@ void KeyFilters::turn_to_next_slab() {
   const double live = static_cast<double>(live_words_.load()) /
                       static_cast<double>(std::max<std::size_t>(slabs_.size(), 1) * kWordsInSlab);
   const bool is_dense = slabs_.empty() || live > kDense;
-  if (is_dense && may_borrow()) {
+  if (is_dense && borrowed_.size() < most_blocks_) {
     if (char* block = borrow_block()) {
       const auto number = static_cast<std::uint32_t>(slabs_.size() + 1);
       reinterpret_cast<char**>(slab_addresses_.data())[number] = block;

@@ -109,7 +109,6 @@ class KeyFilters {
   bool try_spend_credit(TreeId tree);
   bool try_refill(const Filter& head, std::span<const std::uint64_t> hashes);
   void add(const Filter& made);
-  bool may_borrow() REQUIRES_LOCK(space_lock_);
   char* borrow_block() REQUIRES_LOCK(space_lock_);
   void sweep(Slab& slab, bool keeps_live) REQUIRES_LOCK(space_lock_);
   void turn_to_next_slab() REQUIRES_LOCK(space_lock_);
@@ -117,7 +116,6 @@ class KeyFilters {
   static constexpr int kCreditBits = 10;
 
   Frames& frames_;
-  ChunkPool& chunks_;
   const Use use_;
   const std::size_t most_blocks_;
   const std::size_t most_insert_bytes_;  // In a stripe.
