@@ -57,13 +57,20 @@ void SeenStoredTree::read_many(std::span<const std::string_view> keys, Arena& ar
     tree::RowLoans loans(core.forest, id_);
     tree::find_leaves(core.forest, id_, sought, leaves, tree::Scope::kEntry,
                       core.reads_excerpts() ? &loans : nullptr);
+    // Rows that are wanted with their neighbours, as a span of time's are, do best in their leaf.
+    const auto is_in_run = [&](std::size_t i) {
+      const auto shares = [&](std::size_t other) {
+        return other < leaves.size() && leaves[other] && leaves[other]->id() == leaves[i]->id();
+      };
+      return shares(i - 2) || shares(i + 2);
+    };
     for (std::size_t i = 0; i < sought.size(); ++i) {
       const tree::Lookup lookup = copy([&](tree::Forest&, TreeId id) {
         if (!leaves[i]) {
           return loans.take(i, sought[i], stamp, value);
         }
         const tree::Lookup in_leaf = tree::copy_entry(*leaves[i], sought[i], stamp, value);
-        if (in_leaf == tree::Lookup::kFound && leaves[i]->is_packed()) {
+        if (in_leaf == tree::Lookup::kFound && leaves[i]->is_packed() && !is_in_run(i)) {
           rows.offer(*leaves[i], id, sought[i], stamp, value);
         }
         return in_leaf;
