@@ -240,7 +240,8 @@ bool KeyFilters::try_refill(const Filter& head, std::span<const std::uint64_t> h
 }
 
 char* KeyFilters::borrow_block() {
-  Frame* frame = borrowed_.size() < most_blocks_ ? frames_.try_take_free(Frames::Take::kLasting) : nullptr;
+  Frame* frame =
+      borrowed_.size() < most_blocks_ ? frames_.try_take_free(Frames::Take::kLasting) : nullptr;
   if (frame == nullptr) {
     return nullptr;
   }

@@ -10,8 +10,9 @@ namespace baton::tree {
 namespace {
 
 constexpr std::size_t kMostLeavesPrepared = 128;
-// Each change to a packed leaf costs more than the one before.
-constexpr std::size_t kChangesWorthUnpacking = 16;
+// Each change to a packed leaf costs more than the one before, and with so many the leaf will be
+// unpacked to be written in any case.
+constexpr std::size_t kChangesWorthUnpacking = 8;
 
 // How many of the keys go to the first one's leaf, by steps that double and then halve.
 std::size_t count_in_leaf(Forest& forest, TreeId tree, std::span<const std::string_view> rising,

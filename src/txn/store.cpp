@@ -10,9 +10,9 @@
 #include "runtime/thread.h"
 #include "tree/absent_leaf.h"
 #include "tree/descent.h"
-#include "tree/rising_keys.h"
 #include "tree/page_format.h"
 #include "tree/page_map.h"
+#include "tree/rising_keys.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
 #include "txn/cleanup.h"
@@ -266,9 +266,9 @@ std::size_t Store::fetch_leaves(std::span<const KeyInTree> keys) {
   std::vector<KeyInTree> rows;
   for (const KeyInTree& each : keys) {
     tree::Stamp stamp;
-    if (std::string row_key;
-        each.rows != TreeId{} && each.rows != each.tree &&
-        tree::read_entry(core_->forest, each.tree, each.key, stamp, row_key) && !stamp.deleted()) {
+    if (std::string row_key; each.rows != TreeId{} && each.rows != each.tree &&
+                             tree::read_entry(core_->forest, each.tree, each.key, stamp, row_key) &&
+                             !stamp.deleted()) {
       rows.push_back({each.rows, std::move(row_key)});
     }
   }

@@ -39,7 +39,9 @@ def scattered_keys(queries: Queries) -> Iterator[Statement]:
             f"UPDATE k SET token = {token(other)} WHERE id = {key(one)}",
             f"DELETE FROM k WHERE token = {token(one)} RETURNING n"))
 
-    yield Statement("CREATE TABLE k (id uuid PRIMARY KEY, token text UNIQUE, n int)")
+    yield Statement("CREATE TABLE k (id uuid PRIMARY KEY, token text UNIQUE, n int, at date)")
+    if queries.chance(0.5):  # The rows then lie in the order of their insertion.
+        yield Statement("CREATE INDEX ON k (at) INCLUDE (n)")
     yield Statement("CREATE TABLE child (parent uuid REFERENCES k ON DELETE CASCADE)")
     yield Statement(f"INSERT INTO k SELECT {key('g')}, {token('g')}, g "
                     f"FROM generate_series(1, {FIRST_ROWS}) g")

@@ -68,3 +68,15 @@ def test_a_partition_alone_keeps_its_tables_rules(standalone, target, choose):
     assert refusal(target, "DELETE FROM entry_1") is errors.RaiseException
     assert refusal(target, "INSERT INTO entry_1 VALUES (7)") is errors.ForeignKeyViolation
     assert refusal(target, "INSERT INTO entry_1 VALUES (0)") is errors.CheckViolation
+
+
+def test_a_table_keeps_the_row_order_that_it_chose(standalone, target, choose):
+    standalone.psql("""
+        CREATE TABLE history (id uuid PRIMARY KEY, at timestamptz); CREATE INDEX ON history (at);
+        CREATE TABLE lookups (id uuid PRIMARY KEY, at timestamptz);
+        INSERT INTO history SELECT md5(n::text)::uuid, to_timestamp(n) FROM generate_series(1, 9) n;
+        INSERT INTO lookups TABLE history""")
+    choose("-t", "history", "-t", "lookups")
+    for table in ("history", "lookups"):
+        assert target.rows(f"TABLE {table}") == standalone.rows(f"TABLE {table}")
+    assert target.rows("TABLE history") != target.rows("TABLE lookups")

@@ -84,3 +84,27 @@ def test_an_inserts_computed_keys_are_fetched_while_its_first_row_waits(start_cl
             assert [each and each.command_tuples
                     for each in (writer.pgconn.get_result() for _ in range(2))] == [9, None]
         assert early_misses >= 40
+
+
+@pytest.mark.parametrize("order", ["key", "insertion"])
+def test_a_large_inserts_parents_are_fetched_while_its_first_row_waits(start_cluster, order):
+    cluster = start_cluster(replicas=0, memory="32MB")
+    with cluster.connect() as holder, cluster.connect() as watcher, cluster.connect() as writer:
+        def ask(query):
+            return int(watcher.execute(query).fetchone()[0])
+
+        holder.execute(f"""CREATE TABLE t (id int PRIMARY KEY, filler bytea)
+                           WITH (row_order = {order}); CREATE TABLE child (id int REFERENCES t)""")
+        with holder.cursor().copy("COPY t FROM STDIN") as copy:
+            for key in range(ROWS):
+                copy.write_row((key, os.urandom(1000)))
+        holder.execute("CHECKPOINT")
+        with holder.transaction():
+            holder.execute("SELECT FROM t WHERE id = 0 FOR UPDATE")
+            before = ask(MISSES)
+            writer.pgconn.send_query(b"INSERT INTO child SELECT generate_series(0, 30000, 300)")
+            wait_until(lambda: ask(WAITERS) == 1, "the writer waits")
+            early_misses = ask(MISSES) - before
+        assert writer.pgconn.get_result().command_tuples == 101
+        assert writer.pgconn.get_result() is None
+        assert early_misses >= 30

@@ -244,6 +244,18 @@ class SchemaReader {
                                            quote_literal(row[1].substr(equals + 1)));
       }
     }
+    // A table may have that order with no option. Only then does its key take any space.
+    if (server_of(connection_) == Server::kBaton) {
+      for (const Row& row : connection_.query(R"(
+          WITH keys AS MATERIALIZED (
+            SELECT indrelid, indexrelid FROM pg_catalog.pg_index
+            JOIN pg_catalog.pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+            WHERE indisprimary AND indimmediate AND indisvalid AND indnkeyatts = 1
+              AND atttypid = 'pg_catalog.uuid'::pg_catalog.regtype)
+          SELECT indrelid FROM keys WHERE pg_catalog.pg_relation_size(indexrelid) > 0)")) {
+        row_orders_.try_emplace(to_oid(row[0]), quote_literal("insertion"));
+      }
+    }
   }
 
   void read_upgrade_states() {

@@ -160,7 +160,8 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
     return;
   }
   const bool holds_rows = primary && !index->is_deferrable() && !keeps_order_of_insertion(table) &&
-                          !(edit.context().as_stored && has_storage(table));
+                          !(edit.context().as_stored && has_storage(table)) &&
+                          !should_keep_loaded_order(edit, table, *index);
   index->constraint = holds_rows ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
   index->named_primary = primary && !holds_rows;
   index->constraint_oid = edit.new_oid();

@@ -7,6 +7,7 @@
 #include "catalog/partitions.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/partitions.h"
+#include "sql/ddl/row_order.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parse/parse.h"
@@ -191,6 +192,7 @@ void create_index(Edit& edit, const ast::CreateIndex& statement) {
     index->readable =
         index->readable && (!statement.table.only || catalog::partitions_of(table).empty());
     table.indexes.push_back(*std::move(index));
+    choose_row_order_for(edit, table, table.indexes.back());
     require_keys_within_partitions(table);
     edit.save(table);
     pass_down(edit, table.oid);

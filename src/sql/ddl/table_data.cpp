@@ -143,8 +143,8 @@ void build_from_newest_rows(Edit& edit, const Table& table,
 }
 
 // Commits queue behind whatever log is on its way to the disk and the replicas, so a build beside
-// writers waits for each lot to be saved. Lots grow for as long as that makes them at most half again
-// as slow to save as the least one.
+// writers waits for each lot to be saved. Lots grow for as long as that makes them at most half
+// again as slow to save as the least one.
 class Pacer {
  public:
   explicit Pacer(log::Log& log) : log_(log) {}

@@ -12,7 +12,7 @@ namespace baton::sql {
 struct KeySource {
   const catalog::Index* index;
   bool is_inserted;
-  TreeId rows;  // For a lookup, the table's.
+  TreeId rows;                                       // For a lookup, the table's.
   absl::InlinedVector<std::uint32_t, 4> parameters;  // For its first parts. Never empty.
 };
 using KeySources = absl::InlinedVector<KeySource, 1>;
