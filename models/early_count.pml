@@ -10,6 +10,7 @@
  * BROKEN_WHERE_NOT_REPEATED: so is the condition.
  * BROKEN_ZERO_GOES_EARLY: a row that the condition refused needs no wait.
  * BROKEN_OWN_CHANGE_FORGOTTEN: a second change is tried on the saved version, without the first.
+ * BROKEN_NOTE_OUTLIVES_ITS_VERSION: it is tried on what the first made of an older saved version.
  * BROKEN_ANY_PARENT: a parent that is not yet saved will do.
  */
 #define SESSIONS 3
@@ -29,7 +30,7 @@ active proctype log_writer() {
 }
 
 active [SESSIONS] proctype session() {
-  byte statements, reply;
+  byte statements, reply, noted_on;
   short own, shadow, change, least, tried, noted;
   bool has_changed, adds_parent, is_early;
   atomic { !locked -> locked = true; own = balance[appended] }
@@ -38,7 +39,7 @@ active [SESSIONS] proctype session() {
        statements < STATEMENTS -> statements++;
        if :: change = 1 :: change = -1 :: change = -2 fi;
        if :: least = 0 :: least = 2 fi;
-       shadow = (saved == appended -> own : (has_changed -> shadow : balance[saved]));
+       shadow = balance[saved] + own - balance[appended];
        reply = REPLY(own);
        is_early = saved == appended;
 #ifdef BROKEN_ZERO_GOES_EARLY
@@ -52,7 +53,11 @@ active [SESSIONS] proctype session() {
 #else
           tried = (has_changed -> noted : balance[saved]);
 #endif
+#ifndef BROKEN_NOTE_OUTLIVES_ITS_VERSION
+          is_early = !has_changed || noted_on == saved;
+#endif
           noted = tried + change;
+          noted_on = saved;
 #ifndef BROKEN_WHERE_NOT_REPEATED
           is_early = is_early && tried >= least;
 #endif
@@ -63,10 +68,10 @@ active [SESSIONS] proctype session() {
        fi;
        assert(!is_early || reply == REPLY(shadow));
        if
-       :: reply == 1 -> own = own + change; shadow = shadow + change; has_changed = true
+       :: reply == 1 -> own = own + change; has_changed = true
        :: else
        fi;
-       change = 0; least = 0; tried = 0; reply = 0
+       change = 0; shadow = 0; least = 0; tried = 0; reply = 0
      }
      is_early || saved == appended
   :: atomic {  /* It inserts a child. */
@@ -85,7 +90,7 @@ active [SESSIONS] proctype session() {
        has_parent[appended + 1] = has_parent[appended] || adds_parent;
        appended++;
        locked = false;
-       statements = 0; own = 0; shadow = 0; noted = 0; has_changed = false; adds_parent = false; is_early = false
+       statements = 0; own = 0; noted = 0; noted_on = 0; has_changed = false; adds_parent = false; is_early = false
      }
      break
   od

@@ -14,12 +14,13 @@ struct SavedRow {
   enum class Kind {
     kSame,     // The row that it changed rests on no unsaved commit.
     kOlder,    // It would have met `value`, with `own_changes` made to that.
-    kUnknown,  // There may have been no row, or the transaction's own changes were not noted.
+    kUnknown,  // There may have been no row, or the transaction's own changes were not noted for it.
   };
 
   Kind kind = Kind::kUnknown;
   std::optional<View> view;  // It sees the saved commits, and so `value`.
   std::string value;
+  TxnId writer{};  // Of `value`.
   // What the transaction's earlier statements would have made of it, in the caller's own form.
   std::string own_changes;
 };
@@ -28,6 +29,7 @@ struct SavedRow {
 struct OwnChanges {
   TxnId writer;
   std::uint32_t statement;
+  TxnId saved_writer;  // They hold only while its version is the newest saved one.
   TreeId tree;
   std::string key;
   std::string changes;

@@ -170,7 +170,7 @@ class Transaction {
   // For a row that the tree's view has just changed or erased.
   SavedRow find_saved_row(const TreeView& changed, std::string_view key);
   // Keeps that row's `own_changes` for its next change, unless they are long. It keeps only a few.
-  void note_own_changes(const TreeView& changed, std::string_view key, std::string changes);
+  void note_own_changes(const TreeView& changed, std::string_view key, const SavedRow& saved, std::string changes);
 
   // For clients. An ID that one has seen never names another transaction, after any failover. The
   // first assigns one if need be.

@@ -167,23 +167,29 @@ SavedRow Transaction::find_saved_row(const TreeView& changed, std::string_view k
   if (view.snapshot().finished(stamp.writer)) {
     return {.kind = kSame};
   }
+  if (!stamp.has(tree::Stamp::kOnSavedRow)) {
+    return {.kind = kUnknown};
+  }
+  while (!view.sees(stamp) && stamp.previous != tree::VersionAddress{}) {
+    view.step_back(stamp, row.value, true);
+  }
+  row.writer = stamp.writer;
   if (earlier_statement) {
     const auto noted = std::ranges::find_if(own_changes_, [&](const OwnChanges& each) {
       return each.writer == id() && each.statement == earlier_statement &&
-             each.tree == changed.id() && each.key == key;
+             each.saved_writer == row.writer && each.tree == changed.id() && each.key == key;
     });
     if (noted == own_changes_.end()) {
       return {.kind = kUnknown};
     }
     row.own_changes = noted->changes;
   }
-  row.kind =
-      stamp.has(tree::Stamp::kOnSavedRow) && view.resolve(stamp, row.value) ? kOlder : kUnknown;
+  row.kind = view.resolve(stamp, row.value) ? kOlder : kUnknown;
   return row;
 }
 
 void Transaction::note_own_changes(const TreeView& changed, std::string_view key,
-                                   std::string changes) {
+ const SavedRow& saved, std::string changes) {
   constexpr std::size_t kMostRows = 4;
   constexpr std::size_t kMostBytes = 1024;
   if (own_changes_.size() == kMostRows) {
@@ -191,7 +197,7 @@ void Transaction::note_own_changes(const TreeView& changed, std::string_view key
   }
   if (key.size() + changes.size() <= kMostBytes) {
     own_changes_.push_back(
-        {id(), changed.view().statement_, changed.id(), std::string(key), std::move(changes)});
+        {id(), changed.view().statement_, saved.writer, changed.id(), std::string(key), std::move(changes)});
   }
 }
 

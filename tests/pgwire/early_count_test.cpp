@@ -1,6 +1,9 @@
 // A row count may leave before the commit that it rests on is saved, but only if it would be the
 // same without that commit (models/early_count.pml).
+#include <fmt/core.h>
 #include <gtest/gtest.h>
+
+#include <deque>
 
 #include "pgwire/acknowledger.h"
 #include "pgwire/raw_client.h"
@@ -121,6 +124,29 @@ TEST_P(CountThatDiffers, WaitsUntilTheCommitIsSaved) {
                                      ? ""
                                      : "C(UPDATE 1) ") +
                          "E(55P03) Z(E)");
+}
+
+// The first change is tried on a balance of 77. A withdrawal of that is then saved, and a deposit
+// behind it is not.
+TEST_F(CountThatDiffers, WaitsIfTheSavedRowHasMovedSinceAnEarlierChange) {
+  const std::string conninfo = TestServer::conninfo_of(server);
+  RawClient observer(conninfo);
+  std::deque<RawClient> payers;
+  std::vector<Lsn> ends{store.log().flush()};
+  for (const char* change : {"- 77", "+ 500"}) {
+    RawClient& client = payers.emplace_back(conninfo);
+    client.send(query(fmt::format("UPDATE a SET balance = balance {} WHERE id = 1", change)));
+    await_activity(observer, client, "wait_event = 'SyncRep'");
+    ends.push_back(store.log().flush());
+  }
+  store.log().acknowledge(ends[0]);
+  ASSERT_EQ(payer->exchange(""), "C(COMMIT) Z(I)");
+  ASSERT_EQ(next->exchange(query("UPDATE a SET balance = balance + 10 WHERE id = 1")),
+            "C(UPDATE 1) Z(T)");
+  store.log().acknowledge(ends[1]);
+  ASSERT_EQ(payers[0].exchange(""), "C(UPDATE 1) Z(I)");
+  EXPECT_EQ(next->exchange(query("UPDATE a SET balance = balance - 50 WHERE id = 1")),
+            "E(55P03) Z(E)");
 }
 
 }  // namespace

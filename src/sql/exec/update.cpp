@@ -198,7 +198,7 @@ class UpdateOrDelete final : public Modify {
     if (!changes) {
       return false;
     }
-    state_.transaction().note_own_changes(changed, key, *std::move(changes));
+    state_.transaction().note_own_changes(changed, key, saved, *std::move(changes));
     return true;
   } catch (const SqlError& error) {
     if (runtime::is_interrupt(error)) {
