@@ -1,5 +1,4 @@
-/* Serializable writers that validate their reads at commit. It is a design, and is not built yet
- * (journal/serializable.md).
+/* Serializable writers that validate their reads at commit. See src/txn/README.md.
  *
  * While any serializable writer watches, each commit leaves the keys that it wrote in a short ring.
  * One writer here is of another isolation level, and may have begun before anybody watched.
@@ -8,7 +7,7 @@
  * newest. So the log's order is a serial order, and each snapshot on any node is a prefix of it.
  *
  * BROKEN_ONLY_SERIALIZABLE_KEYS: other writers leave no keys.
- * BROKEN_OPEN_WRITER_UNCOUNTED: one who wrote before anybody watched leaves only its later keys.
+ * BROKEN_OPEN_WRITER_UNCOUNTED: a writer collects its keys only while somebody watches.
  * BROKEN_WATCHES_AFTER_SNAPSHOT: the snapshot is taken before the watch begins.
  * BROKEN_SAVED_SNAPSHOT: it is of the saved log, which can be from before the watch began.
  * BROKEN_ONLY_SAVED_COMMITS: reads are checked against saved commits, and not appended ones.
@@ -18,7 +17,6 @@
  */
 #define COMMITS 4
 #define RING 2
-#define EVERYTHING 3
 
 byte appended, saved, watchers;
 byte wrote[COMMITS + 1]; /* The keys of each commit, as bits. */
@@ -71,7 +69,7 @@ active proctype other_writer() {
 #elif defined(BROKEN_OPEN_WRITER_UNCOUNTED)
       told = (watchers > 0 -> key : 0)
 #else
-      told = (watchers > 0 -> key : EVERYTHING)
+      told = key
 #endif
     }
     atomic { append(key, told) }

@@ -42,6 +42,7 @@ struct KeySpan {
   std::string_view first;
   std::string_view last;
   End end = End::kOneKey;
+  bool is_erased = false;  // Of a key that was written.
 };
 
 // How many bytes one set of keys may take before it has to grow coarser.

@@ -26,7 +26,7 @@ auto find_single(auto& ranges, std::string_view key) {
 
 ReadSet::ReadSet(LockBudget& budget) : allowance_(budget, kMostReadKeyBytes) {}
 
-void ReadSet::add(const KeySpan& span) {
+void ReadSet::add(const KeySpan& span, Erases erases) {
   // No key is as long as these bounds, so each lies on the same side of them as of the whole ones.
   const KeySpan cut{span.tree, span.first.substr(0, kMaxKeyBytes + 1),
                     span.last.substr(0, kMaxKeyBytes + 1), span.end};
@@ -39,8 +39,20 @@ void ReadSet::add(const KeySpan& span) {
     with_ranges_.set(bit_of(cut.tree));
   }
   with_any_.set(bit_of(cut.tree));
-  insert(trees_[cut.tree], cut);
+  insert(trees_[erases == Erases::kConflict ? cut.tree : lenient(cut.tree)], cut);
   keep_within_allowance();
+}
+
+void ReadSet::cut_out(TreeId tree, std::string_view key) {
+  const auto found = trees_.find(lenient(tree));
+  if (found == trees_.end() || !overlaps(lenient(tree), KeySpan::of_key(tree, key))) {
+    return;
+  }
+  const auto range = std::prev(found->second.ranges.upper_bound(key));
+  const auto [lower, upper] = *range;
+  erase(found->second.ranges, range);
+  add(KeySpan::of_range(tree, {lower, key}), Erases::kAreHarmless);
+  add(KeySpan::of_range(tree, {std::string(key) + '\0', upper}), Erases::kAreHarmless);
 }
 
 ReadSet::Ranges::iterator ReadSet::erase(Ranges& ranges, Ranges::iterator range) {
@@ -75,20 +87,20 @@ void ReadSet::insert(Tree& tree, const KeySpan& span) {
 // Joins the ranges in pairs, in each tree that has at least half of an even share.
 void ReadSet::keep_within_allowance() {
   while (!allowance_.covers(bytes_) && ranges_ >= 2 * trees_.size()) [[unlikely]] {
-    const std::size_t least = std::max<std::size_t>(2, ranges_ / trees_.size() / 2);
-    for (auto& [id, tree] : trees_) {
-      if (tree.ranges.size() < least) {
-        continue;
-      }
-      with_ranges_.set(bit_of(id));
-      tree.has_repeats = true;
-      for (auto left = tree.ranges.begin();
-           left != tree.ranges.end() && std::next(left) != tree.ranges.end();) {
-        std::swap(left->second, std::next(left)->second);
-        left = erase(tree.ranges, std::next(left));
+      const std::size_t least = std::max<std::size_t>(2, ranges_ / trees_.size() / 2);
+      for (auto& [id, tree] : trees_) {
+        if (tree.ranges.size() < least) {
+          continue;
+        }
+        with_ranges_.set(bit_of(id));
+        tree.has_repeats = true;
+        for (auto left = tree.ranges.begin();
+             left != tree.ranges.end() && std::next(left) != tree.ranges.end();) {
+          std::swap(left->second, std::next(left)->second);
+          left = erase(tree.ranges, std::next(left));
+        }
       }
     }
-  }
 }
 
 void ReadSet::take(ReadSet& other) {
@@ -132,8 +144,8 @@ void ReadSet::clear() {
   }
 }
 
-bool ReadSet::overlaps(const KeySpan& span) const {
-  const auto tree = trees_.find(span.tree);
+bool ReadSet::overlaps(TreeId name, const KeySpan& span) const {
+  const auto tree = trees_.find(name);
   if (tree == trees_.end()) {
     return false;
   }

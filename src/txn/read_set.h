@@ -21,7 +21,10 @@ class ReadSet {
   explicit ReadSet(LockBudget& budget);
 
   bool empty() const { return ranges_ == 0; }
-  void add(const KeySpan& span);
+  enum class Erases : bool { kConflict, kAreHarmless };
+  void add(const KeySpan& span, Erases erases = Erases::kConflict);
+  // Takes the key out of what was added with kAreHarmless.
+  void cut_out(TreeId tree, std::string_view key);
   // Adds all of another, and clears that.
   void take(ReadSet& other);
   // Whether the key stands by itself, and has surely been added only once.
@@ -36,7 +39,8 @@ class ReadSet {
     const bool may = head.end == KeySpan::End::kOneKey
                          ? keys_[head.hash % keys_.size()] || with_ranges_[bit_of(head.tree)]
                          : with_any_[bit_of(head.tree)];
-    return may && overlaps(written.span());
+    return may && (overlaps(head.tree, written.span()) ||
+                   (!head.is_erased && overlaps(lenient(head.tree), written.span())));
   }
 
  private:
@@ -48,8 +52,10 @@ class ReadSet {
     bool has_repeats = false;
   };
 
-  static std::size_t bit_of(TreeId tree) { return raw(tree) * 0x9E3779B97F4A7C15 >> 58; }
-  bool overlaps(const KeySpan& span) const;
+  // The name under which a tree's ranges are kept if erases are harmless. Both have one bit.
+  static TreeId lenient(TreeId tree) { return TreeId{raw(tree) | std::uint64_t{1} << 63}; }
+  static std::size_t bit_of(TreeId tree) { return (raw(tree) << 1) * 0x9E3779B97F4A7C15 >> 58; }
+  bool overlaps(TreeId name, const KeySpan& span) const;
   void insert(Tree& tree, const KeySpan& span);
   Ranges::iterator erase(Ranges& ranges, Ranges::iterator range);
   void keep_within_allowance();

@@ -14,7 +14,8 @@ struct SavedRow {
   enum class Kind {
     kSame,     // The row that it changed rests on no unsaved commit.
     kOlder,    // It would have met `value`, with `own_changes` made to that.
-    kUnknown,  // There may have been no row, or the transaction's own changes were not noted for it.
+    kUnknown,  // There may have been no row, or the transaction's own changes were not noted for
+               // it.
   };
 
   Kind kind = Kind::kUnknown;

@@ -170,7 +170,8 @@ class Transaction {
   // For a row that the tree's view has just changed or erased.
   SavedRow find_saved_row(const TreeView& changed, std::string_view key);
   // Keeps that row's `own_changes` for its next change, unless they are long. It keeps only a few.
-  void note_own_changes(const TreeView& changed, std::string_view key, const SavedRow& saved, std::string changes);
+  void note_own_changes(const TreeView& changed, std::string_view key, const SavedRow& saved,
+                        std::string changes);
 
   // For clients. An ID that one has seen never names another transaction, after any failover. The
   // first assigns one if need be.
@@ -292,7 +293,7 @@ class Transaction {
   void end_validation();
   void note_written(const KeySpan& span);
   bool note_insert(const TreeView& tree, std::string_view key, bool is_done);
-  Outcome note_change(const TreeView& tree, std::string_view key, Basis basis, Outcome outcome);
+  void note_change(const View& view, const KeySpan& key, Basis basis);
   void require_primary() const;
   TxnId writer_id();
   bool has_written() const { return self_.first_version_page != Participant::kNoVersions; }

@@ -56,16 +56,12 @@ bool Transaction::note_insert(const TreeView& tree, std::string_view key, bool i
   return is_done;
 }
 
-Outcome Transaction::note_change(const TreeView& tree, std::string_view key, Basis basis,
-                                 Outcome outcome) {
-  if (outcome == Outcome::kDone) {
-    note_written(KeySpan::of_key(tree.id(), key));
-    if (validator_ != nullptr && basis == Basis::kView && tree.view().transaction_pin_ != nullptr)
-        [[unlikely]] {
-      validator_->note_changed(tree.id(), key);
-    }
+void Transaction::note_change(const View& view, const KeySpan& key, Basis basis) {
+  note_written(key);
+  if (validator_ != nullptr && basis == Basis::kView && view.transaction_pin_ != nullptr)
+      [[unlikely]] {
+    validator_->note_changed(key.tree, key.first);
   }
-  return outcome;
 }
 
 bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
@@ -107,24 +103,35 @@ std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<con
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
                             std::string_view value, Basis basis, std::string& newest,
                             LockMode mode) {
-  return note_change(view.of(tree), key, basis,
-                     with_row<RowUse::kChange>(*this, view.of(tree), key, [&](auto&& row) {
-                       return row.update(value, mode, basis, newest);
-                     }));
+  const Outcome outcome = with_row<RowUse::kChange>(*this, view.of(tree), key, [&](auto&& row) {
+    return row.update(value, mode, basis, newest);
+  });
+  if (outcome == Outcome::kDone) {
+    note_change(view, KeySpan::of_key(tree, key), basis);
+  }
+  return outcome;
 }
 
 Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,
                            std::string& newest, std::optional<std::string_view> moved_to) {
-  return note_change(view.of(tree), key, basis,
-                     with_row<RowUse::kChange>(*this, view.of(tree), key, [&](auto&& row) {
-                       return row.erase(moved_to, basis, newest);
-                     }));
+  const Outcome outcome = with_row<RowUse::kChange>(
+      *this, view.of(tree), key, [&](auto&& row) { return row.erase(moved_to, basis, newest); });
+  if (outcome == Outcome::kDone) {
+    note_change(view, {.tree = tree, .first = key, .last = key, .is_erased = true}, basis);
+  }
+  return outcome;
 }
 
+// A row that SKIP LOCKED takes is read like any other, since a rollback may free it again.
 Outcome Transaction::lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
                           WaitPolicy policy, Basis basis, std::string& newest) {
-  return with_row<RowUse::kLock>(*this, view.of(tree), key,
-                                 [&](auto&& row) { return row.lock(mode, policy, basis, newest); });
+  const Outcome outcome = with_row<RowUse::kLock>(
+      *this, view.of(tree), key, [&](auto&& row) { return row.lock(mode, policy, basis, newest); });
+  if (policy == WaitPolicy::kSkipLocked && validator_ != nullptr && holds_rows(tree)) [[unlikely]] {
+    outcome == Outcome::kBusy ? validator_->note_skipped(tree, key)
+                              : validator_->note(KeySpan::of_key(tree, key), ReadUse::kResult);
+  }
+  return outcome;
 }
 
 Outcome Transaction::follow(const View& view, TreeId tree, std::string& key, LockMode mode,
@@ -189,15 +196,15 @@ SavedRow Transaction::find_saved_row(const TreeView& changed, std::string_view k
 }
 
 void Transaction::note_own_changes(const TreeView& changed, std::string_view key,
- const SavedRow& saved, std::string changes) {
+                                   const SavedRow& saved, std::string changes) {
   constexpr std::size_t kMostRows = 4;
   constexpr std::size_t kMostBytes = 1024;
   if (own_changes_.size() == kMostRows) {
     own_changes_.erase(own_changes_.begin());
   }
   if (key.size() + changes.size() <= kMostBytes) {
-    own_changes_.push_back(
-        {id(), changed.view().statement_, saved.writer, changed.id(), std::string(key), std::move(changes)});
+    own_changes_.push_back({id(), changed.view().statement_, saved.writer, changed.id(),
+                            std::string(key), std::move(changes)});
   }
 }
 

@@ -46,6 +46,7 @@ enum class Isolation : bool { kReadCommitted, kRepeatableRead };
 enum class ReadUse : std::uint8_t {
   kResult,
   kUnderLock,  // The reader holds or takes a lock that keeps its conclusion true, or fails.
+  kSkipping,   // It is for SKIP LOCKED, so a row that is deleted might as well have been skipped.
   kEstimate,   // Nothing that a client may rely on.
   kOfReadRow,  // It belongs to a row that has been read, and changes only with that.
 };

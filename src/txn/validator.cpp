@@ -32,7 +32,9 @@ void Validator::begin() { schema_version_ = core_.order.newest_schema_version();
 
 void Validator::note(const KeySpan& span, ReadUse use) {
   const std::scoped_lock guard(noting_);
-  (use == ReadUse::kUnderLock ? under_locks_ : statement_).add(span);
+  (use == ReadUse::kUnderLock ? under_locks_ : statement_)
+      .add(span,
+           use == ReadUse::kSkipping ? ReadSet::Erases::kAreHarmless : ReadSet::Erases::kConflict);
 }
 
 bool Validator::replace_read(TreeId tree, std::string_view key) {

@@ -31,6 +31,8 @@ class Validator {
   void note(const KeySpan& span, ReadUse use);
   // The transaction has changed the version of the key that its snapshot has, and so holds it.
   void note_changed(TreeId tree, std::string_view key) { statement_.forget(tree, key); }
+  // SKIP LOCKED has passed over the row, so nothing rests on what it was.
+  void note_skipped(TreeId tree, std::string_view key) { statement_.cut_out(tree, key); }
   // It has locked a newer version of the key than its snapshot has. Returns whether that may take
   // the place of the statement's one read of it.
   bool replace_read(TreeId tree, std::string_view key);

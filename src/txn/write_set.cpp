@@ -38,15 +38,18 @@ void WriteSet::add(const KeySpan& span) {
   }
   append(span);
   while (!allowance_.covers(packed_.size())) [[unlikely]] {
-    coarsen();
-  }
+      coarsen();
+    }
 }
 
 void WriteSet::append(const KeySpan& span) {
   const std::string_view last = span.end == KeySpan::End::kOneKey ? "" : span.last;
-  const PackedSpans::Head head{span.tree, span.hash(),
+  const PackedSpans::Head head{span.tree,
+                               span.hash(),
                                static_cast<std::uint16_t>(span.first.size()),
-                               static_cast<std::uint16_t>(last.size()), span.end};
+                               static_cast<std::uint16_t>(last.size()),
+                               span.end,
+                               span.is_erased};
   packed_.append(reinterpret_cast<const char*>(&head), sizeof head).append(span.first).append(last);
 }
 

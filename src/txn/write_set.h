@@ -24,6 +24,7 @@ class PackedSpans {
     std::uint16_t first_bytes;
     std::uint16_t last_bytes;  // Zero for one key.
     KeySpan::End end;
+    bool is_erased;
   };
 
   explicit PackedSpans(std::string_view bytes) : rest_(bytes) {}
@@ -42,7 +43,8 @@ class PackedSpans {
   KeySpan span() const {
     const std::string_view first(keys_, head_.first_bytes);
     const std::string_view last(first.end(), head_.last_bytes);
-    return {head_.tree, first, head_.end == KeySpan::End::kOneKey ? first : last, head_.end};
+    return {head_.tree, first, head_.end == KeySpan::End::kOneKey ? first : last, head_.end,
+            head_.is_erased};
   }
 
  private:

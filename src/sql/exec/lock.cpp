@@ -30,6 +30,9 @@ class Lock final : public Operator {
         output_(layout().size()) {
     for (const bound::LockTarget& target : step.targets) {
       locked_.push_back({position_of(input().layout(), target.row)});
+      if (target.policy == txn::WaitPolicy::kSkipLocked) {
+        state.skipping_rows.push_back(target.row);
+      }
     }
   }
 

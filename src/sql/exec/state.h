@@ -91,6 +91,7 @@ struct State {
   absl::flat_hash_map<const bound::Rel*, std::shared_ptr<SubqueryRun>> subqueries;
   absl::flat_hash_map<const bound::Rel*, std::shared_ptr<GroupedAnswers>> grouped_answers;
   std::vector<catalog::TableWriter*> writers;
+  std::vector<ColumnId> skipping_rows;  // The row columns of the tables that SKIP LOCKED is for.
 
   plan::ParallelPlan parallel;  // Empty in a lane, and for a run on one core.
   // Set only in a lane.

@@ -175,9 +175,9 @@ void RowFetcher::add_key(std::span<const Value> parts, RowIndex label, Arena& ar
 void RowFetcher::read_keys(TreeId tree, const txn::View& view, Arena& arena) {
   values_.resize(keys_.size());
   if (keys_.size() != 1) {
-    view.of(tree).read_many(keys_, arena, values_);
+    view.of(tree).for_use(use_).read_many(keys_, arena, values_);
   } else if (std::string& value = tree == index_.tree ? index_value_ : row_value_;
-             view.of(tree).read(keys_[0], value)) {
+             view.of(tree).for_use(use_).read(keys_[0], value)) {
     values_[0] = value;
   } else {
     values_[0].reset();

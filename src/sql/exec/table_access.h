@@ -103,12 +103,14 @@ class RowFetcher {
                                       Arena& arena);
 
   std::size_t capacity() const { return keys_.capacity(); }
+  void set_use(txn::ReadUse use) { use_ = use; }
 
  private:
   void read_keys(TreeId tree, const txn::View& view, Arena& arena);
 
   const catalog::Table& table_;
   const catalog::Index& index_;
+  txn::ReadUse use_ = txn::ReadUse::kResult;
   std::string key_;
   std::string index_value_;  // These two serve a lone key, which has no misses to overlap.
   std::string row_value_;

@@ -55,6 +55,9 @@ class TableScan final : public Operator {
 
  private:
   void start() override {
+    if (!state_.skipping_rows.empty()) [[unlikely]] {
+      choose_use();
+    }
     run_.clear();
     way_ = Way::kRows;
     if (step_.source != plan::PieceSource::kNone) {
@@ -69,6 +72,18 @@ class TableScan final : public Operator {
     in_range_ = false;
     more_keys_ = is_lookup_ && ranges_.advance();
   }
+
+  void choose_use() {
+    const ColumnId row = step_.table->row;
+    if (row != ColumnId{} && std::ranges::count(state_.skipping_rows, row) != 0) {
+      use_ = txn::ReadUse::kSkipping;
+    }
+    if (fetcher_) {
+      fetcher_->set_use(use_);
+    }
+  }
+
+  txn::TreeView tree() const { return state_.view().of(step_.tree()).for_use(use_); }
 
   Batch produce(std::size_t wanted) override {
     for (;; arena_.reset()) {
@@ -157,7 +172,7 @@ class TableScan final : public Operator {
   }
 
   bool uses_stripes() const { return step_.uses_stripes && is_narrow_ && !tokens_; }
-  txn::Stripes stripes() const { return txn::Stripes(state_.view().of(step_.tree())); }
+  txn::Stripes stripes() const { return txn::Stripes(tree()); }
 
   // For the keys from `lower_` to the end of their stripe. A reader of a few rows may well stop
   // within a leaf, and so is asked again after that.
@@ -233,7 +248,7 @@ class TableScan final : public Operator {
     if (scan_) {
       scan_->restart(range);
     } else {
-      scan_.emplace(state_.view().of(step_.tree()), range, step_.direction);
+      scan_.emplace(tree(), range, step_.direction);
       if (is_narrow_) {
         scan_->want(wanted_);
         scan_->accept(run_);
@@ -262,6 +277,7 @@ class TableScan final : public Operator {
 
   const plan::TableScan& step_;
   const bool is_lookup_;
+  txn::ReadUse use_ = txn::ReadUse::kResult;
   KeyRanges ranges_;
   std::optional<RowFetcher> fetcher_;
   std::optional<EntryFilter> filter_;
