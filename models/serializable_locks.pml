@@ -8,6 +8,7 @@
  *
  * BROKEN_ROLLBACK_FORGETS: what was changed does not count as read again once its lock has gone.
  * BROKEN_REPLACES_ANY_READ: the newer version also takes the place of an earlier read.
+ * BROKEN_SECOND_CHANGE_FORGETS: a change of its own version takes a read out too.
  * BROKEN_REPLACES_UNLOCKED: the newer version is taken before the lock is.
  */
 #define ROWS 2
@@ -24,7 +25,7 @@ active proctype others() {
 }
 
 /* One more than the oldest version that it has learnt. */
-inline learn(value) { if :: !learnt[row] -> learnt[row] = value + 1 :: else fi }
+inline learn(value) { if :: !learnt[row] || value < learnt[row] -> learnt[row] = value + 1 :: else fi }
 
 active proctype writer() {
   byte snapshot[ROWS], learnt[ROWS], row, newer;
@@ -47,6 +48,15 @@ active proctype writer() {
 #ifdef BROKEN_REPLACES_ANY_READ
   is_read[row] = false;
 #endif
+
+  /* The statement may read the row in its snapshot once more, and then change it again. */
+  if
+  :: is_read[row] = true; learn(snapshot[row]);
+#ifdef BROKEN_SECOND_CHANGE_FORGETS
+     is_read[row] = false
+#endif
+  :: skip
+  fi;
 
   if
   :: atomic {

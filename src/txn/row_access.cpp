@@ -11,6 +11,7 @@
 #include "txn/patience.h"
 #include "txn/seen_stored_tree.h"
 #include "txn/token.h"
+#include "txn/validator.h"
 
 namespace baton::txn {
 namespace {
@@ -375,12 +376,19 @@ void RowAccess::write(std::uint8_t flags, std::string_view value) {
   // Only a restore changes the key for tokens. It never rolls back, and may have no other tree.
   const bool needs_copy =
       raw(row_.tree) <= tree::kFixedTrees && row_.tree != kTokenKeyTree && entry_->exists();
+  // Not so for its own version, which may rest on one that its snapshot lacks.
+  const bool replaces_snapshots = view_.validator_ != nullptr && is_repeatable() &&
+                                  entry_->exists() &&
+                                  view_.snapshot().finished(entry_->stamp().writer);
   tree::VersionAddress version{};
   std::move(*entry_).write(begin_write(flags), value, transaction_.writes_,
                            [&](auto shelf, tree::VersionAddress address) {
                              version = address;
                              transaction_.note_version(row_.tree, shelf, address);
                            });
+  if (replaces_snapshots) [[unlikely]] {
+    view_.validator_->note_changed(row_.tree, row_.key);
+  }
   if (needs_copy) {  // Damage where the copy would go must not keep a table from being dropped.
     log::is_undamaged([&] {
       copy_version(core_.forest, transaction_.id(), version, transaction_.writes_.version);

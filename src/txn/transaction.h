@@ -293,7 +293,6 @@ class Transaction {
   void end_validation();
   void note_written(const KeySpan& span);
   bool note_insert(const TreeView& tree, std::string_view key, bool is_done);
-  void note_change(const View& view, const KeySpan& key, Basis basis);
   void require_primary() const;
   TxnId writer_id();
   bool has_written() const { return self_.first_version_page != Participant::kNoVersions; }

@@ -56,14 +56,6 @@ bool Transaction::note_insert(const TreeView& tree, std::string_view key, bool i
   return is_done;
 }
 
-void Transaction::note_change(const View& view, const KeySpan& key, Basis basis) {
-  note_written(key);
-  if (validator_ != nullptr && basis == Basis::kView && view.transaction_pin_ != nullptr)
-      [[unlikely]] {
-    validator_->note_changed(key.tree, key.first);
-  }
-}
-
 bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
                          std::string_view value) {
   return note_insert(view.of(tree), key,
@@ -107,7 +99,7 @@ Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
     return row.update(value, mode, basis, newest);
   });
   if (outcome == Outcome::kDone) {
-    note_change(view, KeySpan::of_key(tree, key), basis);
+    note_written(KeySpan::of_key(tree, key));
   }
   return outcome;
 }
@@ -117,7 +109,7 @@ Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, 
   const Outcome outcome = with_row<RowUse::kChange>(
       *this, view.of(tree), key, [&](auto&& row) { return row.erase(moved_to, basis, newest); });
   if (outcome == Outcome::kDone) {
-    note_change(view, {.tree = tree, .first = key, .last = key, .is_erased = true}, basis);
+    note_written({.tree = tree, .first = key, .last = key, .is_erased = true});
   }
   return outcome;
 }

@@ -29,7 +29,7 @@ class Validator {
   void begin();
 
   void note(const KeySpan& span, ReadUse use);
-  // The transaction has changed the version of the key that its snapshot has, and so holds it.
+  // It has replaced the very version that its snapshot has, so no commit has changed the key since.
   void note_changed(TreeId tree, std::string_view key) { statement_.forget(tree, key); }
   // SKIP LOCKED has passed over the row, so nothing rests on what it was.
   void note_skipped(TreeId tree, std::string_view key) { statement_.cut_out(tree, key); }

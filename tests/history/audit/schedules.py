@@ -143,11 +143,13 @@ def contents(session: Session, theme: Theme) -> dict[str, Result]:
 def interleave(players: list[Player], generator: Generator, count: int) -> list[Transaction]:
     transactions: list[Transaction] = []
     running: dict[Future[None], Player] = {}
-    acknowledged = 0
+    acknowledged = on_replicas = 0
     with ThreadPoolExecutor(len(players)) as pool:
         while running or len(transactions) < count or any(player.left for player in players):
+            # A replica would use up the whole count while the others wait for a deadlock's end.
             free = [player for player in players if player not in running.values()
-                    and (player.left or len(transactions) < count)]
+                    and (player.left or (len(transactions) < count and (
+                        player.on_primary or on_replicas <= len(transactions) / 4)))]
             if free:
                 player, = generator.chance.choices(free, [1 + 2 * each.on_primary for each in free])
                 if not player.left:
@@ -155,6 +157,7 @@ def interleave(players: list[Player], generator: Generator, count: int) -> list[
                     player.transaction.not_before = acknowledged
                     player.left = player.transaction.messages.copy()
                     transactions.append(player.transaction)
+                    on_replicas += not player.on_primary
                 running[latest := pool.submit(player.step)] = player
                 wait([latest], BLOCKED_SECONDS)
             else:

@@ -77,7 +77,10 @@ THEMES = {
         "SELECT id FROM t WHERE v % 1000 > 0 AND g < 4"],
         [*changes("t"), "UPDATE t SET v = v + 1 WHERE g = {k} RETURNING *",
          "DELETE FROM t WHERE g = {k}"], blind("t")),
-    "hot rows": Theme(table("t"), ["t"], [POINT, RANGE], [
+    "hot rows": Theme([*table("t"), routine(
+        "pay() RETURNS int", "BEGIN UPDATE t SET v = v + 1 WHERE id = 0; RETURN 0; END")],
+        ["t"], [POINT, RANGE], [
+        "SELECT pay(), (SELECT v FROM t WHERE id = 0), pay()",
         "UPDATE t SET v = v + 1 WHERE id = 0", "UPDATE t SET v = v + {v} WHERE id = 2 RETURNING v",
         "UPDATE t SET g = v % 5, v = v + 1 WHERE id = 0 AND v % 3 <> 0 RETURNING *",
         "UPDATE t SET v = v + (SELECT v % 7 FROM t WHERE id = 2) WHERE id = 0 RETURNING v",
