@@ -87,20 +87,20 @@ void ReadSet::insert(Tree& tree, const KeySpan& span) {
 // Joins the ranges in pairs, in each tree that has at least half of an even share.
 void ReadSet::keep_within_allowance() {
   while (!allowance_.covers(bytes_) && ranges_ >= 2 * trees_.size()) [[unlikely]] {
-      const std::size_t least = std::max<std::size_t>(2, ranges_ / trees_.size() / 2);
-      for (auto& [id, tree] : trees_) {
-        if (tree.ranges.size() < least) {
-          continue;
-        }
-        with_ranges_.set(bit_of(id));
-        tree.has_repeats = true;
-        for (auto left = tree.ranges.begin();
-             left != tree.ranges.end() && std::next(left) != tree.ranges.end();) {
-          std::swap(left->second, std::next(left)->second);
-          left = erase(tree.ranges, std::next(left));
-        }
+    const std::size_t least = std::max<std::size_t>(2, ranges_ / trees_.size() / 2);
+    for (auto& [id, tree] : trees_) {
+      if (tree.ranges.size() < least) {
+        continue;
+      }
+      with_ranges_.set(bit_of(id));
+      tree.has_repeats = true;
+      for (auto left = tree.ranges.begin();
+           left != tree.ranges.end() && std::next(left) != tree.ranges.end();) {
+        std::swap(left->second, std::next(left)->second);
+        left = erase(tree.ranges, std::next(left));
       }
     }
+  }
 }
 
 void ReadSet::take(ReadSet& other) {

@@ -353,7 +353,18 @@ Outcome RowAccess::take(LockMode mode, Basis basis, std::optional<std::size_t> v
                         std::string& newest) {
   const Outcome acquired =
       acquire(mode, Hold::kByStamp, WaitPolicy::kWait, basis, value_bytes, newest);
-  return acquired == Outcome::kDone ? judge(mode, basis, newest) : acquired;
+  const Outcome outcome = acquired == Outcome::kDone ? judge(mode, basis, newest) : acquired;
+  if (outcome != Outcome::kDone) {
+    note_read_under_lock();
+  }
+  return outcome;
+}
+
+// The caller learns of the newest version, and may have come to the row by an index alone.
+void RowAccess::note_read_under_lock() const {
+  if (transaction_.validator_ != nullptr && holds_rows(row_.tree)) [[unlikely]] {
+    transaction_.validator_->note(KeySpan::of_key(row_.tree, row_.key), ReadUse::kUnderLock);
+  }
 }
 
 std::uint8_t RowAccess::inherited_flags() const {
@@ -377,8 +388,7 @@ void RowAccess::write(std::uint8_t flags, std::string_view value) {
   const bool needs_copy =
       raw(row_.tree) <= tree::kFixedTrees && row_.tree != kTokenKeyTree && entry_->exists();
   // Not so for its own version, which may rest on one that its snapshot lacks.
-  const bool replaces_snapshots = view_.validator_ != nullptr && is_repeatable() &&
-                                  entry_->exists() &&
+  const bool replaces_snapshots = view_.snapshot_use_ != nullptr && entry_->exists() &&
                                   view_.snapshot().finished(entry_->stamp().writer);
   tree::VersionAddress version{};
   std::move(*entry_).write(begin_write(flags), value, transaction_.writes_,
@@ -527,6 +537,9 @@ bool RowAccess::is_own_unread_insert(Basis basis, std::string& value) const {
 }
 
 Outcome RowAccess::lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest) {
+  if (policy != WaitPolicy::kSkipLocked) {
+    note_read_under_lock();
+  }
   if (std::string value; is_own_unread_insert(basis, value)) {
     newest = std::move(value);
     return Outcome::kDone;

@@ -74,6 +74,8 @@ class RowAccess {
   // May release the latch. Gives kGone or kMoved, or throws, if no wait here can get us the row.
   std::optional<Outcome> find_loss(LockMode mode, Basis basis, std::string& newest);
   void give_back_lock();
+  // For a serializable writer, unless it writes the row.
+  void note_read_under_lock() const;
 
   // Anything but kDone releases the latch.
   Outcome judge(LockMode mode, Basis basis, std::string& newest);

@@ -599,7 +599,8 @@ Lsn Transaction::commit_logged() {
   if (changes_.is_used()) {
     changes_.log_rest(id(), core_.logged_shapes);
   }
-  const Commit commit{id(), notified_from_, written_.pack(), validator_};
+  const Commit commit{id(), notified_from_, written_.pack(),
+                      must_validate() ? validator_ : nullptr};
   const Lsn position = rolling_back_on_error([&] {
     return changed_schema_ ? commit_schema_change(core_, commit)
                            : core_.order.append_commit(commit);

@@ -58,7 +58,8 @@ bool Transaction::has_movable_snapshot() const {
 }
 
 bool Transaction::must_validate() const {
-  return validator_ != nullptr && (id() != TxnId{} || validator_->is_ahead());
+  return validator_ != nullptr &&
+         (has_written() || changes_.is_used() || notified_from_ != Lsn{} || validator_->is_ahead());
 }
 
 void Transaction::catch_up_with_commits(Intent intent) {

@@ -38,8 +38,8 @@ void WriteSet::add(const KeySpan& span) {
   }
   append(span);
   while (!allowance_.covers(packed_.size())) [[unlikely]] {
-      coarsen();
-    }
+    coarsen();
+  }
 }
 
 void WriteSet::append(const KeySpan& span) {

@@ -81,6 +81,9 @@ READS = {
     "a trigger": ("INSERT INTO watched VALUES (10)", bump(10), bump(12)),
     "an update of nothing": ("UPDATE t SET n = 0 WHERE id = 11", add(11), add(13)),
     "an upsert": (add(10) + " ON CONFLICT DO NOTHING", "DELETE FROM t WHERE id = 10", bump(12)),
+    "a row that an index led to": (
+        caught("INSERT INTO t (id, code) VALUES (1, 10) ON CONFLICT (code) DO UPDATE SET n = "
+               "t.n / 0"), bump(10), bump(12)),
     "a duplicate": (caught(add(10)), "DELETE FROM t WHERE id = 10", bump(12)),
     "an insert that was undone": (caught(add(11)), add(11), add(13)),
     "an update that was undone": (caught(bump(10)), bump(10), bump(12)),
@@ -172,6 +175,9 @@ PAYMENTS = {
     "locked first": "SELECT FROM account WHERE id = {0} FOR UPDATE; "
                     "SELECT FROM account WHERE id = {1} FOR UPDATE; SELECT pay({0}, {1})",
     "in a function": "SELECT pay({0}, {1})",
+    "upserts by a unique column": "; ".join(
+        f"INSERT INTO account VALUES (-pg_backend_pid(), 0, {{{row}}}) ON CONFLICT (code) "
+        f"DO UPDATE SET balance = account.balance {sign} 1" for row, sign in enumerate("-+")),
     "upserts": "INSERT INTO account VALUES ({0}) ON CONFLICT (id) DO UPDATE SET balance = "
                "account.balance - 1; INSERT INTO account VALUES ({1}) ON CONFLICT (id) DO UPDATE "
                "SET balance = account.balance + 1",
@@ -181,8 +187,8 @@ PAYMENTS = {
 @pytest.mark.sanitize
 @pytest.mark.parametrize("payment", PAYMENTS)
 def test_hot_rows_fail_nobody(cluster, payment):
-    cluster.psql("""CREATE TABLE account (id int PRIMARY KEY, balance int);
-        INSERT INTO account SELECT g, 0 FROM generate_series(0, 3) g;
+    cluster.psql("""CREATE TABLE account (id int PRIMARY KEY, balance int, code int UNIQUE);
+        INSERT INTO account SELECT g, 0, g FROM generate_series(0, 3) g;
         CREATE FUNCTION pay(a int, b int) RETURNS void LANGUAGE sql AS
         'UPDATE account SET balance = balance - 1 WHERE id = a;
          UPDATE account SET balance = balance + 1 WHERE id = b'""")

@@ -111,6 +111,7 @@ THEMES = {
         "DO UPDATE SET v = t.v + 1 RETURNING *",
         "INSERT INTO t VALUES ({k}, {j}, {v}) ON CONFLICT (id) DO UPDATE SET v = {v} "
         "WHERE t.v % 2 = 0 RETURNING *",
+        "INSERT INTO t VALUES (-1, {j}, 0) ON CONFLICT (g) DO UPDATE SET v = 1 / (t.v % 2) + {v}",
         "MERGE INTO t USING (VALUES ({k})) s (id) ON t.id = s.id WHEN MATCHED AND v % 2 = 0 THEN "
         "DELETE WHEN MATCHED THEN UPDATE SET v = v + 1 "
         "WHEN NOT MATCHED THEN INSERT VALUES (s.id, {j}, {v})"],
