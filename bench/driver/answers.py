@@ -59,11 +59,17 @@ def check_structure(cluster: Cluster, program: Path) -> Answer:
 
 
 def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log,
-                           purged: int = 0, above: int | None = None) -> Answer:
+                           purged: int = 0, above: int | None = None, in_doubt: int = 0) -> Answer:
+    """So many more transactions may have committed with no reply."""
     transfers = before.transfers + committed.count(PAY) - purged
     holds = before.holds + committed.count(HOLD) - committed.count(SETTLE)
     with ThreadPoolExecutor(len(cluster.nodes)) as pool:
-        counts = pool.map(lambda node: count_rows(cluster, node, above), cluster.nodes)
+        counts = list(pool.map(lambda node: count_rows(cluster, node, above), cluster.nodes))
+    unheard = counts[0].transfers - transfers, counts[0].holds - holds
+    if 0 <= unheard[0] <= in_doubt:
+        transfers = counts[0].transfers
+    if abs(unheard[1]) <= in_doubt:
+        holds = counts[0].holds
     problems = []
     for node, found in zip(cluster.nodes, counts):
         if found.transfers != transfers:
@@ -71,8 +77,9 @@ def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log,
         # A settle that finds the queue empty deletes nothing.
         if found.holds != holds and min(before.holds, holds) > NEARLY_EMPTY_QUEUE:
             problems.append(f"{node} has {found.holds} holds, not {holds}")
-    return Answer(f"{committed.count(PAY):,} acknowledged payments equal the new transfers, and "
-                  "the queue adds up, on every node", problems)
+    return Answer(f"{committed.count(PAY):,} acknowledged payments "
+                  + (f"and {unheard[0]} whose replies were lost " if in_doubt else "")
+                  + "equal the new transfers, and the queue adds up, on every node", problems)
 
 
 class HeldSnapshot:

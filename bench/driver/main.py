@@ -10,7 +10,7 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,7 @@ import psycopg
 from . import data, summary
 from .baton import BatonUp
 from .cluster import Cluster
+from .night import Night
 from .options import Options, parse_options
 from .postgres import local_postgres
 from .processes import RunError, format_cores, free_ports
@@ -28,6 +29,8 @@ from .spread import night_for
 WRONG_ANSWER, COULD_NOT_RUN, MISSED_TARGET = 1, 2, 3
 # Pages and their slack, then the log that each node may keep.
 DISK_BYTES_FOR_ACCOUNT, DISK_BYTES_FOR_NODE = 145, 400 << 20
+
+MakeNight = Callable[[Cluster, Options, int, Path], Night]
 
 
 @contextlib.contextmanager
@@ -103,7 +106,8 @@ def load_before_replicas_join(options: Options) -> dict[str, Any] | None:
         return load_if_needed(cluster, options)
 
 
-def run_nights(cluster: Cluster, options: Options, load: dict[str, Any] | None) -> int:
+def run_nights(cluster: Cluster, options: Options, load: dict[str, Any] | None,
+               make_night: MakeNight) -> int:
     version = cluster.ask(cluster.primary, "SELECT version()")
     summary.show_setup(options, version)
     record: dict[str, Any] = {"version": version, "hardware": summary.hardware(),
@@ -112,7 +116,7 @@ def run_nights(cluster: Cluster, options: Options, load: dict[str, Any] | None) 
     missed = False
     for rate in options.rates:
         with tempfile.TemporaryDirectory(prefix="night-logs-") as logs:
-            outcome = night_for(cluster, options, rate, Path(logs)).run()
+            outcome = make_night(cluster, options, rate, Path(logs)).run()
         if options.part is not None:
             continue  # The writers' driver has its figures.
         targets, departures = summary.targets(outcome), summary.departures(options, rate)
@@ -129,7 +133,7 @@ def run_nights(cluster: Cluster, options: Options, load: dict[str, Any] | None) 
     return MISSED_TARGET if missed and options.require_targets else 0
 
 
-def main() -> int:
+def main(make_night: MakeNight = night_for) -> int:
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the servers are stopped.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -138,7 +142,7 @@ def main() -> int:
         load = load_before_replicas_join(options)
         with servers(options) as cluster:
             os.sched_setaffinity(0, options.client_cores)  # Every client inherits it.
-            return run_nights(cluster, options, load)
+            return run_nights(cluster, options, load, make_night)
     except (RunError, OSError, subprocess.TimeoutExpired, psycopg.Error) as error:
         print(f"the night could not run: {error}", file=sys.stderr)
     except KeyboardInterrupt:

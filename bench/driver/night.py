@@ -18,8 +18,8 @@ from .breakdown import Spread, ThreadMeter, ThreadTime, Waiting, WaitMeter, by_g
 from .clients import Client, connected_client
 from .cluster import Cluster, Node
 from .options import Options
-from .pgbench import (Pgbench, joined, pgbench, read_logs, report_arguments, start_writing_out,
-                      writer_arguments)
+from .pgbench import (Log, Pgbench, joined, pgbench, read_logs, report_arguments,
+                      start_writing_out, writer_arguments)
 from .processes import RunError
 from .purge import Purge, Purger, invariants
 from .recompute import ReportSampler
@@ -98,8 +98,8 @@ class Night:
             self.start_reports()
             start, end = self.apply_load()
             # Read while the snapshot is still held, so that the versions that it keeps count.
-            logged = data.log_position(cluster, cluster.primary) - logged
-            stored = data.stored_bytes(cluster) - stored
+            logged = data.log_position(self.cluster, self.cluster.primary) - logged
+            stored = data.stored_bytes(self.cluster) - stored
             if live := self.count_on_page_servers("page_file_bytes_live"):
                 self.outcome.page_files = live, self.count_on_page_servers("page_file_bytes")
             self.say("the run is over; the dump finishes its pass, and is compared")
@@ -109,6 +109,7 @@ class Night:
             self.finish_dump()
             if self.held:
                 self.outcome.answers.append(self.held.check())
+        cluster = self.cluster  # Its primary may have changed.
         data.wait_for_replicas(cluster)
         self.finish_writes(rows_before, logged, stored)
         self.say("checking the books")
@@ -134,17 +135,25 @@ class Night:
             self.purger = Purger(cluster, options.purge, options.purge_rows)
             self.stack.callback(self.purger.stopping.set)
         if options.dump_workers:
-            exporter, importers = dump_nodes(cluster, options)
+            _, importers = dump_nodes(cluster, options)
             self.dump = enter(connected_client(options.build / "night_dump", cluster, {
-                "exporter": exporter.conninfo, "nodes": [node.conninfo for node in importers],
+                "exporter": self.exporter().conninfo,
+                "nodes": [node.conninfo for node in importers],
                 "only_node": options.part, "workers": options.dump_workers,
                 "bytes_per_second": options.dump_mb_s * 1e6}))
-        if options.clients and cluster.replicas:
-            self.lag = enter(connected_client(options.build / "night_lag", cluster, {
-                "primary": cluster.primary.conninfo,
-                "replicas": [node.conninfo for node in cluster.replicas]}))
+        self.connect_lag()
         if options.hold_snapshot and not options.hold_margin:
             self.held = self.hold_snapshot()
+
+    def exporter(self) -> Node:
+        return dump_nodes(self.cluster, self.options)[0]
+
+    def connect_lag(self) -> None:
+        cluster, enter = self.cluster, self.stack.enter_context
+        if self.options.clients and cluster.replicas:
+            self.lag = enter(connected_client(self.options.build / "night_lag", cluster, {
+                "primary": cluster.primary.conninfo,
+                "replicas": [node.conninfo for node in cluster.replicas]}))
 
     def hold_snapshot(self) -> HeldSnapshot:
         on_primary = self.options.hold_snapshot == "primary"
@@ -278,7 +287,6 @@ class Night:
         self.outcome.dump = figures.Dump(result["bytes"] / result["seconds"] / 1e6,
                                          result["passes"], result["cancelled"])
         self.outcome.first_pass_seconds = spread_of(result["first_pass_seconds"])
-        exporter, _ = dump_nodes(self.cluster, self.options)
         self.outcome.answers.append(Answer(
             f"{result['ranges_compared']:,} dumped ranges match the exporter's counts and "
             "checksums", result["problems"]))
@@ -289,21 +297,30 @@ class Night:
             script = invariants(self.cluster)
             self.outcome.answers.append(Answer(
                 f"{script.name} gives zeros on the exported snapshot",
-                answers.broken_invariants(self.cluster, exporter, self.snapshot, script)))
+                answers.broken_invariants(self.cluster, self.exporter(), self.snapshot, script)))
 
     def finish_writes(self, rows_before: data.RowCounts, logged: int, stored: int) -> None:
         if not self.writers:
             return
         log = read_logs(self.writers.log_files())
-        committed = log.succeeded()
+        committed = self.with_earlier_writes(log).succeeded()
         if not len(committed):
             raise RunError("no transaction committed")
-        outcome, options = self.outcome, self.options
-        outcome.writes = figures.write_figures(log, self.rate, options.seconds, options.window)
+        outcome = self.outcome
+        outcome.writes = self.measured_writes(log)
         outcome.costs = costs_at(outcome.writes.per_second, outcome.cores_used.get("primary"),
                                  self.disk_rates)
         outcome.logged_bytes_each = logged / len(committed)
         outcome.stored_bytes_each = stored / len(committed)
-        outcome.answers.append(answers.check_acknowledgements(
-            self.cluster, rows_before, committed, outcome.purge.rows if outcome.purge else 0,
-            self.uncounted))
+        outcome.answers.append(self.check_writes(rows_before, committed))
+
+    def with_earlier_writes(self, log: Log) -> Log:
+        return log
+
+    def measured_writes(self, log: Log) -> figures.Writes:
+        return figures.write_figures(log, self.rate, self.options.seconds, self.options.window)
+
+    def check_writes(self, rows_before: data.RowCounts, committed: Log) -> Answer:
+        purged = self.outcome.purge.rows if self.outcome.purge else 0
+        return answers.check_acknowledgements(self.cluster, rows_before, committed, purged,
+                                              self.uncounted)

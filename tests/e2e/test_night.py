@@ -95,3 +95,15 @@ def test_reports_on_separate_machines_have_the_p99_that_one_machine_would_give()
     merged = spread.merged_reports([dataclasses.asdict(figures_of(part)) for part in (quick, slow)])
     assert merged.p99_ms == figures_of(quick + slow).p99_ms == 40
     assert merged.worst_replicas_p99_ms == 900
+
+
+def test_a_night_whose_primary_is_killed_has_every_answer_right(build, tmp_path):
+    figures = tmp_path / "figures.json"
+    subprocess.run([ROOT / "bench" / "run_killed_night.py", f"--build={build}", "--size=small",
+                    "--replicas=4", "--seconds=24", f"--accounts={ACCOUNTS}", f"--json={figures}",
+                    "--report-rate=100", "--dump-mb-s=2", "--memory=128MB",
+                    "--replica-memory=64MB", f"--dir={tmp_path / 'night'}"],
+                   check=True, timeout=900)
+    [run] = json.loads(figures.read_text())["runs"]
+    assert run["writes"]["payments"] > 0 and run["dump"]["passes"] >= 1
+    assert any("replies were lost" in answer["claim"] for answer in run["answers"])
