@@ -21,7 +21,7 @@ from .cluster import Cluster, Node
 from .night import SETTLING_SECONDS, Night, Outcome
 from .options import Options
 from .pgbench import Log, joined, pgbench, read_logs, writer_arguments
-from .processes import Cores, RunError, on_cores, started
+from .processes import Command, Cores, RunError, on_cores, started
 
 GRACE_SECONDS = 10
 PATIENCE_SECONDS = 300
@@ -72,8 +72,8 @@ class KilledNight(Night):
             self.voters = [self.enlarge(voter) for voter in self.voters]
             outcome = super().run()
             # Data that is kept for another night then has the same roles.
-            back = [self.options.build / "baton", "switchover", "--config", self.first_settings,
-                    "--to", self.first_settings.stem, "--warm-seconds=0"]
+            back: Command = [self.options.build / "baton", "switchover", "--warm-seconds=0",
+                             "--config", self.first_settings, "--to", self.first_settings.stem]
             if subprocess.run(back, capture_output=True).returncode != 0:
                 summary.show("Warning", "the first primary does not lead again, so do not use this "
                              "data for another night")

@@ -85,7 +85,8 @@ class Books:
         read = total_of(pid, lambda process: float(process.io_counters().read_bytes))
         written = total_of(pid, lambda process: float(process.io_counters().write_bytes))
         pages = read / POSTGRES_PAGE_BYTES if self.engine == "postgres" else self.cluster.ask(
-            self.cluster.primary, "SELECT value FROM baton_counters WHERE name = 'page_misses'")
+            self.cluster.primary, "SELECT sum(value)::bigint FROM baton_counters "
+                                  "WHERE name IN ('page_misses', 'stored_queues_read')")
         return [cpu_seconds(pid), pages, read, written]
 
     def measure(self, script: str, clients: int, seconds: int, merchants: int = 10_000) -> Costs:

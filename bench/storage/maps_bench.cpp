@@ -109,8 +109,19 @@ void queue_changes(LocalStore& store, std::uint64_t slice, std::size_t share, in
   }
 }
 
+// As the bundler does in a folder that is large enough for its slices to set the bound.
+void shorten_journals(LocalStore& store) {
+  using enum Slice::Bundling;
+  while (Slice* slice = choose_journal_to_shorten(store.tree_slices(), 0, 0)) {
+    for (std::size_t next = 0; next < kSlicePages;) {
+      slice->bundle(slice->list_groups(next, Slice::kGroupsAtOnce, kStore), kStore);
+    }
+    slice->renew_journal();
+  }
+}
+
 void run(const std::filesystem::path& dir, std::uint64_t slices, std::uint64_t pages, int commits,
-         std::size_t queued) {
+         std::size_t queued, bool bundles) {
   constexpr int kRoundsOfChanges = 10;
   std::mt19937_64 random(1);
   std::optional<OpenStore> open(std::in_place, dir, slices * kSlicePages * queued);
@@ -139,6 +150,10 @@ void run(const std::filesystem::path& dir, std::uint64_t slices, std::uint64_t p
       queue_changes(open->store, slice, queued, round);
     });
     open->commit();
+    if (bundles) {
+      shorten_journals(open->store);
+      open->commit();
+    }
   }
   open.reset();
   const double read = megabytes("read_bytes:");
@@ -168,8 +183,10 @@ int main(int argc, char** argv) try {
   app.add_option("--pages", pages, "Written before each commit");
   app.add_option("--commits", commits);
   app.add_option("--queued", queued, "Bytes for each page. With 256, a slice takes 110 MB of disk");
+  bool bundles = true;
+  app.add_flag("!--no-bundles", bundles, "Keep all queues in the journals, as before version 6");
   CLI11_PARSE(app, argc, argv);
-  baton::pages::run(dir, slices, pages, commits, queued);
+  baton::pages::run(dir, slices, pages, commits, queued, bundles);
   std::filesystem::remove_all(dir);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -50,6 +50,7 @@ class Housekeeper {
   // Preparing a segment doubles the bytes written, so it is done only after this call, and only
   // once the log has outgrown the segment that it was opened in.
   void expect_waited_syncs() { syncs_are_awaited_.store(true); }
+  bool are_syncs_awaited() const { return syncs_are_awaited_.load(); }
 
  private:
   void run();

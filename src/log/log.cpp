@@ -69,7 +69,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
                      witness_(last_nonce_, end);
                    },
                .durable_moved = [this] { on_durable(); }}) {
-  const Lsn end = is_in_memory_ ? known_saved : recover(known_saved);
+  const Lsn end = is_in_memory_ ? known_saved : recover(known_saved, options.kept_for_replay_bytes);
   if (mirror_) {
     mirror_->catch_up(known_saved, end);
   }
@@ -107,7 +107,7 @@ void Log::create_after(const LogOptions& options, const History& history, Checks
   const ControlFile created(*options.disk, options.dir, control);
 }
 
-Lsn Log::recover(Lsn known_saved) {
+Lsn Log::recover(Lsn known_saved, std::size_t kept_bytes) {
   const Lsn last_known{raw(known_saved) - 1};
   const bool lacks_start = known_saved > oldest() && !segments_.has(last_known) &&
                            !(mirror_ && mirror_->segments().has(last_known));
@@ -122,7 +122,15 @@ Lsn Log::recover(Lsn known_saved) {
       find_end(segments_, noted, known_saved, known_saved) < known_saved) {
     throw_missing_log(known_saved);
   }
-  for (Lsn end = known_saved;;) {
+  Lsn end = known_saved;
+  {
+    ReadAhead ahead(segments_, end, saved());
+    ahead.keep_first(kept_bytes);
+    end = find_end(segments_, end, ahead);
+    const std::scoped_lock lock(checked_mutex_);
+    checked_ = end >= saved() ? ahead.take_kept() : ReadAhead::Parts();  // Mending outdates them.
+  }
+  while (true) {
     end = find_end(segments_, end, saved());
     if (mirror_ && !read_records(mirror_->segments(), end).empty()) {
       end = end + mend(end, history, history.end).size();

@@ -58,6 +58,8 @@ struct LogOptions {
   // It has no files but the control file, and so only as much log as the buffer holds. It takes
   // only saved log, counts that as durable at once, and opens where it was created.
   bool is_in_memory = false;
+  // So much of what opening checks stays in memory for the first Reader.
+  std::size_t kept_for_replay_bytes = 0;
   Housekeeper::Limits limits;
   io::Disk* disk = &io::system_disk();
   OnDamage on_damage;  // May be empty.
@@ -224,6 +226,9 @@ class Log {
   void keep_for_consumers(std::optional<Lsn> from);
   std::optional<Lsn> kept_for_consumers();
 
+  // Whether commits have waited for this log since it was opened, as for a voter's.
+  bool are_syncs_awaited() const { return housekeeper_.are_syncs_awaited(); }
+
   // Syncs the log up to saved(), and records that it can never again end before there. This also
   // happens by itself, about once a second.
   void remember_saved();
@@ -235,7 +240,8 @@ class Log {
   friend class Reader;
   enum class Role { kFollower, kAlone, kPrimary };
 
-  Lsn recover(Lsn known_saved);
+  Lsn recover(Lsn known_saved, std::size_t kept_bytes);
+  ReadAhead::Parts take_checked(Lsn from);
   bool may_hide_more(Lsn end, const Beyond& beyond) const;
   void note_file(Lsn end);
   void note_whether_all_is_saved(bool is_all_saved);
@@ -278,6 +284,9 @@ class Log {
   ThreadMutex consumers_mutex_;
   std::optional<Lsn> consumers_from_ GUARDED_BY_LOCK(consumers_mutex_);
   std::optional<Hold> consumers_hold_ GUARDED_BY_LOCK(consumers_mutex_);
+
+  ThreadMutex checked_mutex_;
+  ReadAhead::Parts checked_ GUARDED_BY_LOCK(checked_mutex_);
 
   Ring ring_;
   std::shared_mutex cut_mutex_;  // Shared by those who copy out of the ring.

@@ -169,8 +169,22 @@ std::string Log::mend_or_throw(Lsn from, std::size_t max_bytes) {
   return bytes;
 }
 
+// Whoever comes first lets them go.
+ReadAhead::Parts Log::take_checked(Lsn from) {
+  const std::scoped_lock lock(checked_mutex_);
+  ReadAhead::Parts parts = std::exchange(checked_, {});
+  if (!parts.empty() && raw(parts.front().start) != io::round_down_to_block(raw(from))) {
+    parts.clear();
+  }
+  return parts;
+}
+
 Reader::Reader(Log& log, Lsn from)
-    : log_(log), hold_(hold_or_throw(log, from)), position_(from), buffer_(kReadBytes) {}
+    : log_(log), hold_(hold_or_throw(log, from)), position_(from), buffer_(kReadBytes) {
+  if (ReadAhead::Parts checked = log.take_checked(from); !checked.empty()) {
+    ahead_.emplace(log.segments_, from, std::min(log.saved(), log.durable()), std::move(checked));
+  }
+}
 
 // May return fewer bytes, but never so few that the first record is cut short.
 std::string_view Reader::read(std::size_t bytes) {

@@ -23,6 +23,7 @@
 #include "base/ids.h"
 #include "io/memory.h"
 #include "log/frame.h"
+#include "log/read_ahead.h"
 #include "log/segments.h"
 
 namespace baton::log {
@@ -54,6 +55,8 @@ std::span<char> seal(std::span<char> buffer, Lsn first, Lsn end, Lsn synced, Par
 // The end of the valid records that follow the boundary `from`. It is expected after `likely`.
 // Any position from `enough` on will do.
 Lsn find_end(const Segments& segments, Lsn from, Lsn likely, Lsn enough = Lsn{UINT64_MAX});
+// The same, with a reader from there to where it is expected.
+Lsn find_end(const Segments& segments, Lsn from, ReadAhead& ahead, Lsn enough = Lsn{UINT64_MAX});
 
 // What the bytes after the valid records show. The first two are `end` if they show nothing.
 struct Beyond {

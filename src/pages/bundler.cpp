@@ -35,6 +35,25 @@ constexpr std::uint64_t kDecisionsInAFilling = 4;
 
 }  // namespace
 
+// A journal that the next checkpoint begins again counts as empty.
+Slice* choose_journal_to_shorten(std::span<const std::shared_ptr<Slice>> slices,
+                                 std::uint64_t least_bytes, std::uint64_t spilled_bytes) {
+  std::uint64_t total = 0;
+  std::uint64_t most = 0;
+  Slice* longest = nullptr;
+  for (const auto& slice : slices) {
+    const std::uint64_t bytes = slice->wants_renewal() ? 0 : slice->journal_bytes();
+    total += bytes;
+    if (bytes > most) {
+      most = bytes;
+      longest = slice.get();
+    }
+  }
+  const bool is_long = total > std::max(least_bytes, spilled_bytes / kSpilledShareDivisor) &&
+                       total + kJournalBytesForASlice > slices.size() * kJournalBytesForASlice;
+  return is_long ? longest : nullptr;
+}
+
 Bundler::Bundler(LocalStore& local, ChunkPool& chunks, const log::Log& log, const Room& room,
                  Tally& tally, const StorageOptions& options)
     : local_(local),
@@ -130,27 +149,13 @@ bool Bundler::go_through(Slice& slice, Bundling how) {
   return true;
 }
 
-// Returns whether it did. A journal that the next checkpoint begins again counts as empty.
+// Returns whether it did.
 bool Bundler::shorten_a_journal() {
-  const std::vector slices = local_.tree_slices();
-  std::uint64_t total = 0;
-  std::uint64_t most = 0;
-  Slice* longest = nullptr;
-  for (const auto& slice : slices) {
-    const std::uint64_t bytes = slice->wants_renewal() ? 0 : slice->journal_bytes();
-    total += bytes;
-    if (bytes > most) {
-      most = bytes;
-      longest = slice.get();
-    }
-  }
-  const std::uint64_t allowed =
-      std::max({least_journal_bytes_, (slices.size() - 1) * kJournalBytesForASlice,
-                on_disk_ / kSpilledShareDivisor});
-  if (slices.empty() || total <= allowed || !go_through(*longest, Bundling::kStore)) {
+  Slice* slice = choose_journal_to_shorten(local_.tree_slices(), least_journal_bytes_, on_disk_);
+  if (slice == nullptr || !go_through(*slice, Bundling::kStore)) {
     return false;
   }
-  longest->renew_journal();
+  slice->renew_journal();
   return true;
 }
 
@@ -167,6 +172,10 @@ void Bundler::run() {
     } else if (room_.is_recovering()) {  // Commits wait for that, and it needs all of the disk.
       doorbell_.wait_until(after(kPauseInRecovery));
     } else if (!shorten_a_journal()) {
+      if (chunks_.wants_extra_chunks_back()) {
+        std::ranges::for_each(local_.tree_slices(), &Slice::renew_chunks);
+        chunks_.shrink();
+      }
       for (const auto& slice : local_.tree_slices()) {
         if (!is_spilling_worthwhile_ && slice->queued().bytes_on_disk > 0) {
           go_through(*slice, Bundling::kLoad);

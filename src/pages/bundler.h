@@ -2,6 +2,7 @@
 //
 // A start reads the journals but no bundle. So once the journals are long, the thread stores the
 // queues of the slice with the longest, and after a start it copies bundles back into memory.
+// It also gives back the extra memory that recovery borrowed for queues.
 //
 // Where queues have so little memory that each page would be rewritten for a change or two, the
 // merger *spills* them instead: they leave memory, and a miss reads its page's piece too.
@@ -20,6 +21,11 @@
 #include "pages/room.h"
 
 namespace baton::pages {
+
+// The slice whose queues should be stored next, or null if the journals are short enough. They may
+// always have `least_bytes`.
+Slice* choose_journal_to_shorten(std::span<const std::shared_ptr<Slice>> slices,
+                                 std::uint64_t least_bytes, std::uint64_t spilled_bytes);
 
 class Bundler {
  public:

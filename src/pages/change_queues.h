@@ -52,6 +52,10 @@ class ChangeQueues {
   // nothing, if there is no room. No queue may be longer than kMostBytes.
   void copy_group(std::size_t first, Lists& lists) const;
   bool replace_group(std::size_t first, const Lists& lists, ChunkPool::Force force);
+  // Moves that group's queues to whichever chunks are handed out first.
+  void renew_chunks(std::size_t first) {
+    share_out(first / kGroupPages, groups_[first / kGroupPages].last_chain);
+  }
 
   // For the group that starts at `first`: gives what each queue has gained since the last call, or
   // all of it, with the number of bytes that come before that.

@@ -36,9 +36,6 @@ constexpr double kMostFirstTurnSpeed = 4;
 // is killed again and again then starts further on each time.
 constexpr Duration kTurnInRecovery = 2s;
 
-// A smaller cache has shorter turns, so as to restart soon.
-constexpr std::uint64_t kShortestTurnThatGivesWay = 1 << 30;
-
 // How often the pace is checked, while the log grows and at the slowest.
 constexpr Duration kBusyPoll = 5ms;
 constexpr Duration kIdlePoll = 500ms;
@@ -76,7 +73,7 @@ void Checkpointer::start(std::function<Checkpoint()> capture) {
   // The first turn makes up for the log that is behind the checkpoint already.
   const auto backlog =
       static_cast<double>(raw(log_.appended()) - raw(store_.last_checkpoint().redo));
-  const double room = 1 - backlog / static_cast<double>(pace_.log_bytes);
+  const double room = 1 - backlog / static_cast<double>(pace_.awaited_log_bytes);
   opened_at_ = log_.appended();
   first_turn_speed_ = 1 / std::max(room, 1 / kMostFirstTurnSpeed);
   stopping_.store(false);
@@ -236,21 +233,20 @@ bool Checkpointer::give_way(StepStart& start) {
   const std::uint64_t grown = position - std::exchange(start.seen_position, position);
   const Duration passed = now - std::exchange(start.seen_time, now);
   const double spare = io::DiskBudget::of_this_node().spare_pace(now);
-  if (spare == 1 || pace_.log_bytes < kShortestTurnThatGivesWay || start.turn < pace_.time ||
-      evictor_.has_evicted()) {
+  if (spare == 1 || !pace_.may_give_way || start.turn < pace_.time || evictor_.has_evicted()) {
     return false;
   }
   const Lsn redo = std::min(position, store_.last_checkpoint().redo);
   const double turns_behind =
-      std::max(static_cast<double>(position - redo) / static_cast<double>(pace_.log_bytes),
+      std::max(static_cast<double>(position - redo) / static_cast<double>(turn_bytes()),
                std::chrono::duration<double>(now - oldest_noted_at_) / pace_.time);
   // At the least speed, a turn is done by the time that it is three behind.
   const double forgone = 1 - std::clamp((turns_behind - 1) / 2, spare, 1.0);
   start.position = start.position + static_cast<std::uint64_t>(forgone * grown);
   start.time += std::chrono::duration_cast<Duration>(forgone * passed);
   // Writers are slowed if they get far past the last capture.
-  if (forgone > 0 && position > captured_at_ + pace_.log_bytes / kStepsInTurn &&
-      position < start.position + pace_.log_bytes / kStepsInTurn) {
+  if (forgone > 0 && position > captured_at_ + turn_bytes() / kStepsInTurn &&
+      position < start.position + turn_bytes() / kStepsInTurn) {
     captured_at_ = position;
     capture_();
   }
@@ -260,7 +256,7 @@ bool Checkpointer::give_way(StepStart& start) {
 // Returns whether it was ahead.
 bool Checkpointer::wait_for_progress(StepStart& start, double fraction, WriteBatch& batch) {
   const double share = fraction / kStepsInTurn / start.speed;
-  const auto bytes = static_cast<std::uint64_t>(share * pace_.log_bytes);
+  const auto bytes = static_cast<std::uint64_t>(share * turn_bytes());
   const auto time = std::chrono::duration_cast<Duration>(share * start.turn);
   const auto evictions = start.evictions + static_cast<std::uint64_t>(share * pace_.evictions);
   bool gives_way = false;

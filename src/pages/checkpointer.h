@@ -5,8 +5,9 @@
 // So a page is written at most once a turn, and recovery replays little more than one turn of log.
 // Writing all the pages and then starting again would replay up to two.
 //
-// A large cache that holds everything gives way while the log's syncs are slow. Recovery may then
-// replay up to three turns.
+// After a power cut, commits wait for the recovery of voters and page servers, so those take short
+// turns whatever their memory. A large cache that holds everything gives way while the log's syncs
+// are slow. Recovery may then replay up to three turns.
 //
 // While it is ahead of its pace, or has no room for a page, it gives disk space back. When room is
 // short (room.h), it takes whole checkpoints at full speed in between.
@@ -43,6 +44,9 @@ class Checkpointer {
     std::uint64_t log_bytes;
     Duration time;
     std::uint64_t evictions;
+    // In place of the first, once commits have waited for this node's log.
+    std::uint64_t awaited_log_bytes = log_bytes;
+    bool may_give_way = false;
     bool writes_pages = true;  // Not on a node that keeps none.
   };
 
@@ -81,6 +85,9 @@ class Checkpointer {
     Deadline time = Clock::now();
   };
 
+  std::uint64_t turn_bytes() const {
+    return log_.are_syncs_awaited() ? pace_.awaited_log_bytes : pace_.log_bytes;
+  }
   void run();
   Note take_note() { return {room_.mark_pages(), capture_()}; }
   bool write_all(WriteBatch& batch, const GiveUp& give_up);

@@ -13,6 +13,10 @@ constexpr std::uint64_t kWantedBytesForAPage = 256;
 // They may have up to a quarter of the pool in any case, if the pages would fit the rest.
 constexpr std::size_t kPackedPagesInBlock = 4;
 constexpr std::size_t kSlabsOfSmallPool = 256;
+// While the limit falls, a few threads merge, and replay does not pause.
+constexpr double kFullnessInFall = 0.945;
+// Fewer extra slabs than this share of the others are not worth emptying.
+constexpr std::size_t kSlackDivisor = 16;
 // As many as a ChunkId can name: 512 GiB.
 constexpr std::size_t kMostSlabs = UINT32_MAX / (kPageBytes / sizeof(Chunk));
 
@@ -25,14 +29,23 @@ ChunkPool::ChunkPool(Frames* frames)
       slab_memory_(kMostSlabs * sizeof(Chunk*)),
       slabs_(reinterpret_cast<Chunk**>(slab_memory_.data())) {}
 
-void ChunkPool::fit_to(std::uint64_t stored_pages) {
-  const std::size_t most =
-      std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2) - left_to_filters_;
+void ChunkPool::fit_to(std::uint64_t stored_pages, Recovering recovering) {
+  const std::size_t half = std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2);
+  const std::size_t most = half - left_to_filters_;
   const std::size_t unwanted = 2 * most - std::min(2 * most, stored_pages / kPackedPagesInBlock);
   const std::size_t least = std::min(most / 2, std::max({unwanted, most / 8, kSlabsOfSmallPool}));
-  allowed_slabs_ =
+  const std::size_t usual =
       std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes, least, most);
-  bytes_for_a_page_ = stored_pages == 0 ? 0 : allowed_slabs_ * kPageBytes / stored_pages;
+  bytes_for_a_page_ = stored_pages == 0 ? 0 : usual * kPageBytes / stored_pages;
+  const std::scoped_lock lock(lock_);
+  if (recovering == Recovering::kYes && first_extra_slab_ == kNoExtraSlabs) {
+    first_extra_slab_ = std::max(usual + usual / kSlackDivisor, count_slabs());
+  }
+  const auto in_use =
+      static_cast<std::size_t>(static_cast<double>(used_bytes()) / kFullnessInFall) / kPageBytes;
+  allowed_slabs_ = recovering == Recovering::kYes
+                       ? half
+                       : std::clamp(std::min(in_use, allowed_slabs_.load()), usual, half);
 }
 
 std::size_t ChunkPool::leave_to_filters(std::size_t blocks) {
@@ -63,7 +76,7 @@ double ChunkPool::fullness() const {
 }
 
 std::size_t ChunkPool::add_slab(Frame* frame) {
-  const std::size_t slab = borrowed_.size() + forced_.size();
+  const std::size_t slab = count_slabs();
   slabs_[slab] = frame != nullptr ? reinterpret_cast<Chunk*>(borrowed_.emplace_back(frame)->data())
                                   : forced_.emplace_back().data();
   return slab;
@@ -92,15 +105,18 @@ bool ChunkPool::grow(ChunkId& newest, std::size_t count, Force force) {
   std::unique_lock lock(lock_);
   const std::size_t before = used_.load(std::memory_order_relaxed);
   bool fits = force == Force::kYes || before + count <= allowed_slabs_ * kChunksInSlab;
-  while (fits && before + count > (borrowed_.size() + forced_.size()) * kChunksInSlab) {
+  while (fits && before + count > count_slabs() * kChunksInSlab) {
     Frame* frame =
         borrowed_.size() < most_slabs_ ? frames_->try_take_free(Frames::Take::kLasting) : nullptr;
     fits = frame != nullptr || force == Force::kYes;
-    free_ = fits ? link_slab(add_slab(frame), free_) : free_;
+    ChunkId& list = count_slabs() < first_extra_slab_ ? free_ : free_extra_;
+    list = fits ? link_slab(add_slab(frame), list) : list;
   }
   for (std::size_t each = 0; fits && each < count; ++each) {
-    const ChunkId taken = free_;
-    free_ = std::exchange((*this)[taken].older, std::exchange(newest, taken));
+    used_extra_ += free_ == ChunkId::kNone ? 1 : 0;
+    ChunkId& list = free_ == ChunkId::kNone ? free_extra_ : free_;
+    const ChunkId taken = list;
+    list = std::exchange((*this)[taken].older, std::exchange(newest, taken));
   }
   used_.store(before + (fits ? count : 0), std::memory_order_relaxed);
   lock.unlock();
@@ -114,14 +130,33 @@ void ChunkPool::free(ChunkId& newest, std::size_t count) {
   if (count == 0) {
     return;
   }
-  Chunk* oldest = &(*this)[newest];
-  for (std::size_t each = 1; each < count; ++each) {
-    oldest = &(*this)[oldest->older];
+  struct Freed {
+    ChunkId first = ChunkId::kNone;
+    Chunk* last = nullptr;
+    std::size_t count = 0;
+  } usual, extra;
+  const std::size_t first_extra_slab = first_extra_slab_.load(std::memory_order_relaxed);
+  for (std::size_t each = 0; each < count; ++each) {
+    Freed& freed = (raw(newest) - 1) / kChunksInSlab < first_extra_slab ? usual : extra;
+    Chunk& chunk = (*this)[newest];
+    freed.last = freed.count++ == 0 ? &chunk : freed.last;
+    newest = std::exchange(chunk.older, std::exchange(freed.first, newest));
   }
-  const ChunkId first = std::exchange(newest, oldest->older);
   const std::scoped_lock lock(lock_);
-  oldest->older = std::exchange(free_, first);
+  for (const auto& [freed, list] : {std::pair(&usual, &free_), std::pair(&extra, &free_extra_)}) {
+    if (freed->count > 0) {
+      freed->last->older = std::exchange(*list, freed->first);
+    }
+  }
+  used_extra_ -= extra.count;
   used_.store(used_.load(std::memory_order_relaxed) - count, std::memory_order_relaxed);
+}
+
+bool ChunkPool::wants_extra_chunks_back() const {
+  const std::scoped_lock lock(lock_);
+  const std::size_t others = first_extra_slab_;
+  return count_slabs() > others && count_slabs() - others > others / kSlackDivisor &&
+         forced_.empty() && allowed_slabs_ <= others && used_bytes() <= allowed_slabs_ * kPageBytes;
 }
 
 void ChunkPool::shrink() {
@@ -131,7 +166,12 @@ void ChunkPool::shrink() {
       frames_->give_back(*frame);
     }
     forced_.clear();
-    free_ = ChunkId::kNone;
+    free_ = free_extra_ = ChunkId::kNone;
+  } else if (used_extra_ == 0 && forced_.empty() && allowed_slabs_ <= first_extra_slab_) {
+    for (; borrowed_.size() > first_extra_slab_; borrowed_.pop_back()) {
+      frames_->give_back(*borrowed_.back());
+    }
+    free_extra_ = ChunkId::kNone;
   }
 }
 

@@ -2,6 +2,9 @@
 //
 // It is borrowed from the buffer pool a frame at a time, so queues count against the node's memory,
 // and a node that queues nothing has all of it for pages.
+//
+// Recovery may borrow more, since its cache is empty and it should read no page. Those *extra*
+// chunks are handed out last, so that they can be emptied and given back.
 #pragma once
 
 #include <array>
@@ -44,8 +47,10 @@ class ChunkPool {
   void free(ChunkId& newest, std::size_t count);
 
   // Sets the limit, between a sixteenth and a half of the pool. The more pages share the queues,
-  // the more often each is written, and the less the cache is worth.
-  void fit_to(std::uint64_t stored_pages);
+  // the more often each is written, and the less the cache is worth. In recovery it is the half,
+  // and afterwards it falls no faster than merging frees chunks.
+  enum class Recovering : bool { kNo, kYes };
+  void fit_to(std::uint64_t stored_pages, Recovering recovering = Recovering::kNo);
   // Leaves so many blocks of that half to filters (key_filters.h). Returns how many of the half it
   // has not borrowed, which may be fewer: it gives none back while any chunk is in use.
   std::size_t leave_to_filters(std::size_t blocks);
@@ -59,7 +64,9 @@ class ChunkPool {
   std::size_t most_loaded_bytes() const;
   // The share of the limit that is in use.
   double fullness() const;
-  // Gives the frames back if no chunk is in use.
+  // Whether there are many extra chunks, and the others have room for all that is in use.
+  bool wants_extra_chunks_back() const;
+  // Gives the frames back if no chunk is in use, or else the extra ones if none of those is.
   void shrink();
 
   // Rung when the first chunk is taken, and whenever one is while merging is due.
@@ -72,6 +79,9 @@ class ChunkPool {
   // In the frame, or without one on the heap. Returns its number.
   std::size_t add_slab(Frame* frame) REQUIRES_LOCK(lock_);
   ChunkId link_slab(std::size_t slab, ChunkId older) const;
+  std::size_t count_slabs() const REQUIRES_SHARED_LOCK(lock_) {
+    return borrowed_.size() + forced_.size();
+  }
 
   alignas(kCacheLineBytes) Frames* const frames_;
   const std::size_t most_slabs_;
@@ -81,10 +91,16 @@ class ChunkPool {
   const io::Mapping slab_memory_;
   Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.
 
-  alignas(kCacheLineBytes) SpinLock lock_;
+  static constexpr std::size_t kNoExtraSlabs = SIZE_MAX;
+  // It is set only past the last slab, so no chunk that is in use changes its kind.
+  std::atomic<std::size_t> first_extra_slab_ = kNoExtraSlabs;
+
+  alignas(kCacheLineBytes) mutable SpinLock lock_;
   std::deque<Frame*> borrowed_ GUARDED_BY_LOCK(lock_);
   std::deque<Slab> forced_ GUARDED_BY_LOCK(lock_);
   ChunkId free_ GUARDED_BY_LOCK(lock_) = ChunkId::kNone;
+  ChunkId free_extra_ GUARDED_BY_LOCK(lock_) = ChunkId::kNone;
+  std::size_t used_extra_ GUARDED_BY_LOCK(lock_) = 0;
   std::atomic<std::size_t> used_ = 0;
 };
 

@@ -167,6 +167,8 @@ log::LogOptions Folder::log_options() const {
           // It can read no borrowed page that is newer than its replay, so that must not stop.
           .lives_on_its_files = keeping() == Keeping::kNothing && keeps_log(),
           .is_in_memory = !keeps_log(),
+          // Sessions have no use for their share of the memory until recovery ends.
+          .kept_for_replay_bytes = options_.memory_bytes / 3,
           .disk = options_.disk,
           .on_damage = options_.on_damage};
 }

@@ -75,13 +75,14 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally, Da
     const auto first = in.varint<PageId>();
     roots.emplace_back(first, SliceRoot::read(in, version));
   }
+  const Lsn redo = checkpoint_.redo;
   const bool has_long_journals =
       std::ranges::any_of(roots, [](const auto& each) { return !each.second.folds.empty(); });
   for_slices(roots.size(), has_long_journals ? 2 : kSlicesReadByAThread, [&](std::size_t index) {
     auto& [first, root] = roots[index];
     std::shared_ptr<Slice> slice;
     try {
-      slice = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root), chunks_);
+      slice = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root), redo, chunks_);
     } catch (const SqlError& error) {
       if (damaged == DamagedSlices::kRefuse || error.state == sqlstate::kObjectInUse) {
         throw;
@@ -160,7 +161,7 @@ std::shared_ptr<Slice> LocalStore::find_or_add(PageId page) {
   const auto found = slices_.find(first);
   return found != slices_.end() ? found->second
                                 : add(first, std::make_shared<Slice>(disk_, path_of(first), first,
-                                                                     SliceRoot(), chunks_));
+                                                                     SliceRoot(), Lsn{}, chunks_));
 }
 
 bool LocalStore::can_hold_unsaved(PageId page, Lsn saved) {

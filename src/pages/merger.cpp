@@ -108,6 +108,10 @@ void Merger::run(std::size_t rank) {
     if (pool_.room().pause_if_due()) {
       continue;
     }
+    if (rank == 0 && pool_.room().is_recovering() && is_due(0)) {
+      const std::scoped_lock lock(hand_mutex_);
+      measure();  // The limit is higher then.
+    }
     const Work arrived = std::exchange(work, choose(most, rank));
     const std::vector<PageId> loaded = std::exchange(absent, work.pages);
     std::erase_if(absent, [this](PageId page) { return pool_.is_cached(page); });
@@ -115,7 +119,7 @@ void Merger::run(std::size_t rank) {
     bundler_.note_merging_reads(absent.size());
     const std::size_t written = write(arrived.pages, batch);
     for (const PageId page : loaded) {
-      if (Frame* frame = frames_.find(page)) {
+      if (Frame* frame = frames_.is_nearly_full() ? frames_.find(page) : nullptr) {
         evictor_.try_free(*frame);
       }
     }
@@ -219,7 +223,9 @@ Merger::Work Merger::choose(std::size_t most, std::size_t rank) {
     return pages.size() < most && work.groups.size() < std::min(2 * most, Slice::kGroupsAtOnce);
   };
   const std::scoped_lock lock(hand_mutex_);
-  add_long_queues(most, pages);
+  if (!pool_.room().is_recovering()) {  // Commits wait for that, and it needs all of the disk.
+    add_long_queues(most, pages);
+  }
   if (rank == 0) {
     add_offered(most, pages);
   }
@@ -308,7 +314,7 @@ Slice::Queued Merger::measure() {
     total = {total.bytes + queued.bytes, total.pages + queued.pages,
              total.stored_pages + queued.stored_pages, total.bytes_on_disk + queued.bytes_on_disk};
   }
-  chunks_.fit_to(total.stored_pages);
+  chunks_.fit_to(total.stored_pages, ChunkPool::Recovering{pool_.room().is_recovering()});
   bundler_.note(total);
   return total;
 }

@@ -5,8 +5,8 @@
 // even traffic a page is written once it has about twice its share of the queues' memory.
 // Neighbours that are all being changed go together (queued_run.h). It only loads pages and has
 // them written whole, as any task may, and so adds no rule of its own. Those that it loaded leave
-// at once, or they would push out the pages that are in use. Where writers load pages, the evictor
-// offers it enough of those, and it need not go round.
+// a full pool at once, or they would push out the pages that are in use. Where writers load pages,
+// the evictor offers it enough of those, and it need not go round.
 //
 // While the bundler spills, the hand takes groups of queues for that instead, and only long queues
 // are merged.

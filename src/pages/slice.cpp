@@ -32,7 +32,7 @@ void PackedPages::clear() {
   bytes.clear();
 }
 
-Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot root,
+Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot root, Lsn redo,
              ChunkPool& chunks)
     : first_(first),
       file_(disk, std::move(path),
@@ -40,24 +40,14 @@ Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot
       root_(std::move(root)),
       map_(pages_in_slice(first)),
       queues_(chunks, pages_in_slice(first)),
-      bundles_(pages_in_slice(first)) {
+      bundles_(pages_in_slice(first)),
+      recovered_(redo) {
   load(chunks);
   // How many it had is not stored, so all gaps beyond the usual slack count as pages lost.
   const std::uint32_t length = file_.bytes() / io::kBlockBytes;
   most_live_blocks_ = file_.with_blocks([&](const BlockAllocator& blocks) {
     return length > blocks.limit_with(BlockAllocator::Slack::kAmple) ? length : blocks.count_live();
   });
-}
-
-// Recovery starts a whole turn before the journal was written, so most of what it would queue is
-// there already. Queueing that again would be right, but would make it wait for merging.
-bool Slice::was_recovered(std::size_t index, Lsn position) const {
-  thread_local std::string queue;
-  queue.clear();
-  if (position <= last_recovered_) {
-    queues_.copy(index, queue);
-  }
-  return !queue.empty() && position <= last_position(queue);
 }
 
 Extent Slice::find(PageId page) const {
@@ -162,7 +152,7 @@ std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
   const std::size_t index = index_of(page);
   const std::scoped_lock lock(mutex_);
   queue_unsaved_if([page](const Unsaved& each) { return each.page == page; });  // They are older.
-  if (was_recovered(index, last_position(list))) {
+  if (recovered_.has(index, last_position(list))) {
     return 0;
   }
   if (index >= map_.size() || map_[index].sectors == 0 || !queues_.add(index, list, force)) {
@@ -184,6 +174,7 @@ void Slice::settle(PageId page, Extent extent, Lsn position) {
 
 void Slice::drop_queue(std::size_t index) {
   queues_.clear(index);
+  recovered_.forget(index);
   has_new_changes_ = bundles_.drop(index) || has_new_changes_;
   if (!settled_.empty()) {
     settled_[index] = false;
@@ -219,6 +210,16 @@ void Slice::replace_queue(PageId page, Extent extent, std::string_view old, std:
 Slice::Queued Slice::queued() const {
   const std::scoped_lock lock(mutex_);
   return {queues_.total_bytes(), queues_.count(), stored_pages_, bundles_.total_on_disk()};
+}
+
+void Slice::renew_chunks() {
+  for (std::size_t first = 0;; first += ChangeQueues::kGroupPages) {
+    const std::scoped_lock lock(mutex_);
+    if (first >= queues_.end()) {
+      return;
+    }
+    queues_.renew_chunks(first);
+  }
 }
 
 bool Slice::has_had_bundles() const {

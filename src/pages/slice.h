@@ -31,6 +31,7 @@
 #include "pages/change_queues.h"
 #include "pages/extent.h"
 #include "pages/queued_run.h"
+#include "pages/recovered_changes.h"
 #include "pages/slice_file.h"
 #include "pages/slice_root.h"
 
@@ -61,7 +62,8 @@ struct PackedPages {
 class Slice {
  public:
   // With an empty root, the slice is new. It loads only as many queues as `chunks` has room for.
-  Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot root,
+  // Recovery will start at `redo`.
+  Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot root, Lsn redo,
         ChunkPool& chunks);
 
   SliceFile& file() { return file_; }
@@ -140,7 +142,9 @@ class Slice {
   // Blocks, and fails as write() does. It passes over a group whose bundle is damaged, or one of
   // whose pages is written meanwhile. The slice must be loaded.
   Bundled bundle(std::span<const std::size_t> groups, Bundling how);
-  // Whether a checkpoint may name any, so that earlier formats will not do.
+  // Moves the queues out of extra chunks (chunk_pool.h), as far as the others have room.
+  void renew_chunks();
+  // Whether a checkpoint may name a bundle, so that earlier formats will not do.
   bool has_had_bundles() const;
   // What a start would read of the journal.
   std::uint64_t journal_bytes() const { return journal_bytes_; }
@@ -219,7 +223,6 @@ class Slice {
   bool is_worth_storing_map() const REQUIRES_SHARED_LOCK(mutex_);
   std::string list_amendments() REQUIRES_LOCK(mutex_);
   void note_remapped(std::size_t index) REQUIRES_LOCK(mutex_);
-  bool was_recovered(std::size_t index, Lsn position) const REQUIRES_SHARED_LOCK(mutex_);
   void remap(std::size_t index, Extent extent) REQUIRES_LOCK(mutex_);
   void drop_queue(std::size_t index) REQUIRES_LOCK(mutex_);  // Whenever the page is replaced.
   bool has_lost_many_pages() const REQUIRES_SHARED_LOCK(mutex_);
@@ -255,7 +258,7 @@ class Slice {
   Bundles bundles_ GUARDED_BY_LOCK(mutex_);
   bool has_new_changes_ GUARDED_BY_LOCK(mutex_) = false;  // Since the journal was last written.
   std::uint64_t added_at_journal_ GUARDED_BY_LOCK(mutex_) = 0;  // To the queues, by then.
-  Lsn last_recovered_{};  // The last position that the journal had.
+  RecoveredChanges recovered_ GUARDED_BY_LOCK(mutex_);
   std::uint32_t most_live_blocks_ GUARDED_BY_LOCK(mutex_) = 0;  // Since it last began to shrink.
   std::uint32_t wanted_limit_ GUARDED_BY_LOCK(mutex_) = 0;      // Of the last shrinking.
   std::uint32_t lasting_gaps_ GUARDED_BY_LOCK(mutex_) = 0;  // The blocks by which it missed that.

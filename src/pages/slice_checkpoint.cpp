@@ -236,6 +236,7 @@ void Slice::load_bundle(std::size_t first, ByteReader& from, std::size_t start) 
   for (std::size_t index = std::max(first, start);
        begins_again && index < first + ChangeQueues::kGroupPages; ++index) {
     queues_.clear(index);
+    recovered_.forget(index);
   }
 }
 
@@ -273,7 +274,7 @@ void Slice::load_queues(const ChunkPool& chunks, std::size_t most_bytes) {
     }
     if (before == queues_.bytes(index)) {
       queues_.add(index, list, ChunkPool::Force::kYes);
-      last_recovered_ = std::max(last_recovered_, last_position(list));
+      recovered_.note(index, last_position(list));
     }
     if (chunks.used_bytes() > most_bytes) {
       leave_last_pages_out();

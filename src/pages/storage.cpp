@@ -22,11 +22,21 @@ Checkpointer::Pace pace_of(const StorageOptions& options) {
   }
   // A turn costs a write of the pool's dirty pages, so a small pool can afford short ones.
   constexpr std::uint64_t kShortestTurnBytes = 256 << 20;
-  return {
-      .log_bytes = std::min(options.checkpoint_log_bytes,
-                            std::max<std::uint64_t>(options.memory_bytes / 2, kShortestTurnBytes)),
-      .time = options.checkpoint_time,
-      .evictions = options.checkpoint_evictions};
+  constexpr std::uint64_t kShortestTurnThatGivesWay = 1 << 30;
+  // Recovery takes about two seconds for the longer, if a disk reads 125 MB a second. With half of
+  // the pool, the changes fit in the queues (journal/repair-and-restart.md).
+  constexpr std::uint64_t kShortestAwaitedTurnBytes = 64 << 20;
+  constexpr std::uint64_t kLongestAwaitedTurnBytes = 192 << 20;
+  const std::uint64_t half = options.memory_bytes / 2;
+  const std::uint64_t usual =
+      std::min(options.checkpoint_log_bytes, std::max(half, kShortestTurnBytes));
+  const std::uint64_t awaited =
+      std::min(usual, std::clamp(half, kShortestAwaitedTurnBytes, kLongestAwaitedTurnBytes));
+  return {.log_bytes = options.keeping == Keeping::kShards ? awaited : usual,
+          .time = options.checkpoint_time,
+          .evictions = options.checkpoint_evictions,
+          .awaited_log_bytes = awaited,
+          .may_give_way = usual >= kShortestTurnThatGivesWay};
 }
 
 // A page server's pages are read only to be lent, which is done packed.

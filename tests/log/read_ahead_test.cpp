@@ -35,5 +35,27 @@ TEST(ReadAhead, ALongLogIsFoundAndReadWhole) {
   }
 }
 
+// Damage that comes after opening shows which reader goes to the disk.
+TEST(ReadAhead, WhatOpeningHasCheckedIsKeptForTheFirstReaderAlone) {
+  for (const std::size_t kept : {5 << 20, 100 << 20}) {
+    SimDisk disk;
+    LogOptions options = small_log(disk);
+    options.segment_bytes = 1 << 20;
+    options.kept_for_replay_bytes = kept;
+    std::vector<std::string> payloads;
+    {
+      Log log(options, kLogStart);
+      log.lead(Epoch{1}, Log::Replicas::kNone);
+      while (raw(log.appended()) < 2 * ReadAhead::kLeastBytes) {
+        append_saved(log, payloads.emplace_back(99'999, static_cast<char>(payloads.size())));
+      }
+    }
+    Log log(options, kLogStart);
+    disk.tamper("/log/" + numbered_name(3 << 20), [](std::string& bytes) { bytes[50'000] ^= 1; });
+    EXPECT_TRUE(read_payloads(log) == payloads);
+    EXPECT_THAT([&] { read_payloads(log); }, throws_state(sqlstate::kDataCorrupted));
+  }
+}
+
 }  // namespace
 }  // namespace baton::log

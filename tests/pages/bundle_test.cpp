@@ -414,6 +414,24 @@ TEST_F(PooledBundles, AStartReadsAShortJournalAndTheRestComesBackAfterwards) {
   expect_all(5);
 }
 
+// The queues' usual limit is a quarter of the pool, and each passes the length that is merged.
+TEST_F(PooledBundles, RecoveryHasMoreRoomForQueuesAndSoReadsNoPage) {
+  constexpr std::uint64_t kRounds = 24;
+  options_.memory_bytes = 9 << 20;
+  open(1000);
+  cut_power();
+  counters_->lead();
+  storage().room().note_replayed(log::kLogStart);
+  for (std::uint64_t count = 1; count <= kRounds; ++count) {
+    queue_for_all(count);
+  }
+  EXPECT_GT(storage().queued_change_bytes(), storage().pool().capacity() / 3 * kPageBytes);
+  EXPECT_EQ(storage().tally().misses, 0U);
+  storage().room().note_leading();
+  EXPECT_TRUE(eventually([&] { return storage().tally().merges > 0; }));
+  expect_all(1 + kRounds);
+}
+
 TEST_F(PooledBundles, AQueueThatIsSpilledWhileItsPageIsReadComesInWhole) {
   open(400);
   std::uint64_t count = 1;

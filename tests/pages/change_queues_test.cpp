@@ -63,5 +63,48 @@ TEST(ChunkPool, TakesLeastOfAPoolThatTheDataHasJustOutgrown) {
   EXPECT_EQ(share_with(64), 1.0 / 2);
 }
 
+TEST(ChangeQueues, TheExtraMemoryOfRecoveryIsGivenBackWhileQueuesRemain) {
+  constexpr std::size_t kPages = 4096;
+  Frames frames(4096);
+  ChunkPool chunks(&frames);
+  ChangeQueues queues(chunks, kPages);
+  const std::size_t free_at_first = frames.free_count();
+  chunks.fit_to(kPages, ChunkPool::Recovering::kYes);
+  std::vector<std::string> lists(kPages);
+  std::uint64_t step = 0;
+  for (std::string list; chunks.fullness() < 0.9; list.clear()) {
+    ++step;
+    add_change(Lsn{step}, std::string(100, static_cast<char>(step)), list);
+    ASSERT_TRUE(queues.add(step % kPages, list, ChunkPool::Force::kNo));
+    lists[step % kPages] += list;
+  }
+  const std::size_t borrowed = free_at_first - frames.free_count();
+  for (std::size_t page = 0; page < kPages; ++page) {
+    chunks.fit_to(kPages);
+    ASSERT_LT(chunks.fullness(), 0.97);
+    if (page % 3 != 0) {
+      queues.clear(page);
+      lists[page].clear();
+    }
+  }
+  chunks.shrink();
+  ASSERT_EQ(free_at_first - frames.free_count(), borrowed);
+  ASSERT_TRUE(chunks.wants_extra_chunks_back());
+  for (std::size_t first = 0; first < kPages; first += ChangeQueues::kGroupPages) {
+    queues.renew_chunks(first);
+  }
+  chunks.shrink();
+  EXPECT_FALSE(chunks.wants_extra_chunks_back());
+  EXPECT_LT(free_at_first - frames.free_count(), borrowed * 2 / 3);
+  while (Frame* frame = frames.try_take_free()) {
+    std::memset(frame->data(), 0, kPageBytes);
+  }
+  for (std::size_t page = 0; page < kPages; ++page) {
+    std::string found;
+    queues.copy(page, found);
+    ASSERT_TRUE(found == lists[page]) << page;
+  }
+}
+
 }  // namespace
 }  // namespace baton::pages

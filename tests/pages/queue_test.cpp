@@ -164,7 +164,7 @@ TEST_F(StoredQueues, APageThatIsMergedDuringACommitLosesNothing) {
 TEST_F(StoredQueues, RecoveryDoesNotQueueAgainWhatTheJournalHas) {
   queue(2);
   queue(3);
-  commit();
+  ASSERT_TRUE(store_.commit({.redo = Lsn{1}}, [] { return true; }));
   const auto after_cut = disk_.after_power_cut(0);
   BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
   const std::uint64_t bytes = reopened.tree_slices()[0]->queued().bytes;
