@@ -352,8 +352,12 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
     orphans.await_oldest_writer(now.xmax);
   }
   primary().release_floor("replica");
+  std::string holders;
+  for (const HorizonHolder& each : primary().horizon_holders()) {
+    holders += each.owner + "; ";
+  }
   primary().clean_up();
-  EXPECT_EQ(allocated_pages(), 1U);
+  EXPECT_EQ(allocated_pages(), 1U) << "the horizon was held by " << holders;
   EXPECT_EQ(primary().retained_bytes(), 0U);
 }
 
