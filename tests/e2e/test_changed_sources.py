@@ -235,8 +235,8 @@ def test_the_same_formulas_stop_nothing(standalone, source):
     columns = [f"g{n} {{}} GENERATED ALWAYS AS ({{}}) STORED".format(*each.split(": "))
                for n, each in enumerate(formulas)]
     for side in standalone, source:
-        side.psql(f"""CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql
-                        AS 'SELECT $1 * 2';
+        side.psql(f"""CREATE FUNCTION twice(int, a text = NULL, b varchar = NULL, c state = NULL)
+                        RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';
                       CREATE TABLE u (id int, name varchar(20), note text, amount numeric, v state,
                                       doc jsonb, day date, at timestamptz, {', '.join(columns)})""")
     source.psql("ALTER PUBLICATION p ADD TABLE u")

@@ -19,6 +19,15 @@ std::string named_type(const RoutineParameter& parameter, const catalog::Catalog
          type_display_name(parameter.type, catalog, path);
 }
 
+std::string shown_default(const RoutineParameter& parameter, const catalog::Catalog& catalog,
+                          catalog::SearchPath path) {
+  const std::string shown = show_expression(
+      with_literals_type(parameter.default_sql, parameter.type), nullptr, catalog, path);
+  return shown == "NULL" && !types::is_polymorphic(parameter.type.id)
+             ? "NULL::" + type_display_name(parameter.type.base().id, catalog, path)
+             : shown;
+}
+
 }  // namespace
 
 std::string routine_arguments(const catalog::Routine& routine, bool for_identity,
@@ -35,9 +44,7 @@ std::string routine_arguments(const catalog::Routine& routine, bool for_identity
                                                         : "") +
                    named_type(parameter, catalog, path));
     if (!for_identity && !parameter.default_sql.empty()) {
-      list.back() +=
-          " DEFAULT " + show_expression(with_literals_type(parameter.default_sql, parameter.type),
-                                        nullptr, catalog, path);
+      list.back() += " DEFAULT " + shown_default(parameter, catalog, path);
     }
   }
   return fmt::to_string(fmt::join(list, ", "));
