@@ -18,7 +18,7 @@ def checkpoint_position(folder):
 
 
 def stop_after_a_load(cluster, node):
-    cluster.psql(f"CREATE TABLE t AS SELECT {NOISE} AS words FROM generate_series(1, 50000)")
+    cluster.psql(f"CREATE TABLE t AS SELECT {NOISE} AS words FROM generate_series(1, 60000)")
     (loaded,), = cluster.rows("SELECT pg_current_wal_lsn() - '0/0'")
     wait_until(lambda: cluster.status()[node]["published"] >= loaded, "it has the rows")
     pid = cluster.status()[node]["pid"]
@@ -28,7 +28,7 @@ def stop_after_a_load(cluster, node):
     assert loaded - checkpoint_position(cluster.folder / f"node{node}") < 32 << 20
     cluster.start_node(node)
     cluster.wait_until_all_serve()
-    assert cluster.rows("SELECT count(words) FROM t", 2) == [(50000,)]
+    assert cluster.rows("SELECT count(words) FROM t", 2) == [(60000,)]
 
 
 def test_a_voter(cluster):
