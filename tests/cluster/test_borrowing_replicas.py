@@ -2,10 +2,14 @@
 
 import os
 import signal
+import tomllib
 
+import lost_disks
 import psycopg
 import pytest
+from etcd_faults import says
 from harness import is_running, paused, wait_until
+from test_rolling_upgrade import install
 
 LAYOUTS = pytest.mark.parametrize("servers", [0, 2], ids=["full_copies", "page_servers"])
 ACCOUNTS = """CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text);
@@ -151,3 +155,56 @@ def test_it_can_become_a_full_copy_but_takes_no_full_copys_folder(start_cluster)
     assert cluster.start_node(node).wait() == 1
     assert "the settings are those of a borrowing replica" in log_of(cluster, node)
     assert sorted((cluster.folder / f"node{node}").glob("*/0*")) == files
+
+
+@pytest.mark.parametrize("is_heard", [True, False], ids=["heard", "away"])
+def test_commits_that_only_it_has_are_recovered_or_no_longer_shown(start_cluster, is_heard):
+    cluster, node = start(start_cluster)
+    wait_until(lambda: len(cluster.rows("TABLE baton_nodes", 2)) == 4, "node2 knows of it")
+    lost_disks.make_durable_everywhere(cluster)
+    cluster.kill(2)
+    cluster.psql("UPDATE accounts SET balance = 101 WHERE id = 1")
+    wait_until(lambda: cluster.rows(TOTAL, node) == [(200000, 20000001)], "it shows the commit")
+    cluster.kill(0, 1)
+    lost_disks.wipe(cluster, 0, 1)
+    if not is_heard:
+        cluster.kill(node)
+    lost_disks.start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "recover")
+    assert lost_disks.recover(cluster, "node2")[0]
+    if not is_heard:
+        cluster.start_node(node)
+    cluster.wait_until_all_serve()
+    cluster.psql("UPDATE accounts SET balance = 110 WHERE id = 2")
+    cluster.wait_for_replicas()
+    assert cluster.rows(TOTAL) == cluster.rows(TOTAL, node) == [(200000, 20000010 + is_heard)]
+
+
+def test_it_waits_until_the_cluster_can_no_longer_go_back(start_cluster, build, baton):
+    cluster = start_cluster(replicas=3, memory="64MB", program="baton-0.5.0")
+    cluster.program = build / "baton"
+    cluster.psql(ACCOUNTS)
+    for node in range(4):
+        install(cluster, node, cluster.program)
+    cluster.kill(3)
+    lost_disks.wipe(cluster, 3)
+    settings = cluster.folder / "node3.toml"
+    settings.write_text(f"borrowing = true\n{settings.read_text()}")
+    assert cluster.start_node(3).wait() == 1
+    assert "needs cluster version 6" in log_of(cluster, 3)
+    wait_until(lambda: baton("raise-version", "--dir", cluster.folder).returncode == 0, "raised")
+    cluster.start_node(3)
+    cluster.wait_until_all_serve()
+    assert cluster.rows(TOTAL, 3) == [(200000, 20000000)]
+
+
+def test_init_gives_it_no_vote_and_no_member_of_etcd(baton, tmp_path):
+    names = ["cache", "a", "b", "c"]
+    done = baton("init", "--dir", tmp_path, "--borrowing-replica=cache",
+                 *(f"{name}=127.0.0.{number}" for number, name in enumerate(names, 1)))
+    assert done.returncode == 0, done.stderr
+    settings = {name: tomllib.loads((tmp_path / name / "baton/baton.toml").read_text())
+                for name in names}
+    assert [name for name in names if settings[name].get("borrowing")] == ["cache"]
+    assert settings["cache"]["cluster"]["first_voters"] == ["a", "b", "c"]
+    assert not (tmp_path / "cache" / "etcd").exists()
