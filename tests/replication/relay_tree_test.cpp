@@ -119,9 +119,13 @@ class PlacingBorrowers : public Placing {
   }
 };
 
-TEST_F(PlacingBorrowers, TheyStartAtTheirParentsAndFeedNoOtherKind) {
+TEST_F(PlacingBorrowers, TheyStartAtTheirParentsInAShallowTree) {
   join_borrowers(140);
   expect_sound_tree(3);
+}
+
+TEST_F(PlacingBorrowers, TheyFeedNoOtherKind) {
+  join_borrowers(2);
   for (int each = 0; each < 12; ++each) {
     Replica& other = add(fmt::format("o{}", each));
     other.peer.may_vote = false;

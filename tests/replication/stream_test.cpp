@@ -1,6 +1,7 @@
 // Real stores, joined by Feed and Follower over loopback.
 #include <gtest/gtest.h>
 
+#include <future>
 #include <thread>
 
 #include "base/schedule_point.h"
@@ -52,6 +53,21 @@ TEST_F(Replication, ACommitIsOnTheVotersDiskWhenItReturnsAndReachesEveryReplica)
     EXPECT_EQ(voter.get_at(commit, "key"), std::to_string(i));
     EXPECT_EQ(replica.get_at(commit, "key"), std::to_string(i));
   }
+}
+
+TEST_F(Replication, ABorrowingReplicaIsGivenAStateOnlyOnceItIsSaved) {
+  voter.disconnect();
+  const Lsn unsaved = write_unsaved();
+  std::future<Lsn> saved_when_given = std::async(std::launch::async, [&] {
+    const pages::FolderSource source(
+        primary.store->storage(), [] { return "an offer"; },
+        [&] { return primary.store->capture_state(); });
+    EXPECT_GE(source.redo(), unsaved);
+    return primary.log().saved();
+  });
+  saved_when_given.wait_for(50ms);
+  voter.follow(primary);
+  EXPECT_GE(saved_when_given.get(), unsaved);
 }
 
 TEST_F(Replication, AVoterThatIsFarBehindGetsUnsavedLogCompressedAndSavesIt) {
