@@ -1,41 +1,102 @@
-# SERIALIZABLE writers and fresh reads: a design
+# SERIALIZABLE writers
 
-`models/serializable.pml` checks the rules of the first part, and catches eight ways to break them.
+A serializable writer commits only if no commit between its snapshot and its own record wrote what it read.
+[The manual](../docs/serializable.md) has what users see, and [src/txn](../src/txn/README.md#serializable-writers) the mechanism.
 
-## Problem
+## The problem
 
-PostgreSQL's SSI tracks readers and can fail them, and so cannot run on a standby. If writers took effect in the log's order, every snapshot on every node would be
-a prefix of a serial order, and readers would need nothing.
+A serializable writer got 0A000. That stopped ledgers such as lnd's and GNU Taler's, and every limit across rows had to be rewritten with locks.
 
-## The rule
+| Option | Verdict |
+|---|---|
+| PostgreSQL's SSI | On paper. It tracks readers and can fail them, so it cannot hold on a standby, and most of our readers are on replicas |
+| Two-phase locking with range locks | On paper. Readers on the primary would block writers, and each read would enter the lock table |
+| **Validate reads at commit** | The log's order is then a serial order, so any snapshot on any node is a prefix of it. It fails long writers that SSI would let through |
 
-A serializable writer commits only if nothing that it read was written by a commit between its snapshot and its own record.
+## What the first model showed
 
-| Part | Design | What the model showed |
+`models/serializable.pml` came before the code, and catches eight ways to break it.
+
+| Rule | Without it |
+|---|---|
+| Every writer's keys count, at any level | A READ COMMITTED update slips between a read and the commit. A design review had this wrong |
+| The snapshot is at the appended end, and taken after the watch begins | Commits between the saved position and the watch left no keys |
+| Appended commits are checked, not saved ones | The last holder of a lock is missed |
+| The last few are checked under the commit mutex | A commit gets in between |
+| A forgotten commit is a conflict | An anomaly passes |
+| A snapshot moves only after a check | One transaction sees two states |
+
+## Where the design was changed
+
+| The design had | What was built | Why |
 |---|---|---|
-| Whose keys count | Every writer's, at any isolation level | With only serializable writers' keys, a READ COMMITTED update slips between a read and the commit |
-| The cost while nobody uses it | A count of watchers. Writers collect keys only while it is above zero | One who wrote before that has only some of its keys. It must count as having written all of each tree that it touched |
-| The snapshot | Taken at the appended end, after the watch has begun | The saved position can be from before the watch, and those commits left no keys. So can a snapshot taken a moment too early |
-| What it is checked against | Appended commits, since locks pass on before the save | Checking saved ones misses the last holder of a lock |
-| Where | Most outside the commit mutex, and the rest inside | Without the second part, a commit gets in between |
-| Memory | A ring of commits' keys. A reader whose unchecked commits have left it fails | Taking them for harmless lets an anomaly pass |
-| A hot row | Check the reads so far, move the snapshot on, and run the statement again | Moving with no check gives one transaction two states |
+| Writers collect keys only while somebody watches, and one who began earlier counts as having written whole trees | Every writer always collects them in its own buffer. Only the copy under the mutex depends on watchers | With one serializable client among many others the count goes to zero all the time, so each of its transactions would meet such writers, and fail |
+| A ring of fixed size | Blocks of 32 kB, which go once no watch is in them | A ring cycles through cold memory under the mutex, and needs a seqlock. With short transactions there are two blocks |
+| Constraint checks need no record, as they hold locks | They are recorded apart, and count after a rollback to a savepoint | That frees the locks, and the client keeps what it learnt. The same goes for rows that were written and undone |
+| A hot row runs its statement again | That is the last of three ways, below | An exception, an undo and a second run would all be under the hot lock |
+| A large set becomes one range for each tree | So for writes. Reads are joined in pairs | A write must stay cheap for those who do not use this, and widening one range is two comparisons |
+| `SKIP LOCKED` is undecided | It ignores the rows that it skipped, and deletes | Below |
 
-An imported snapshot is older than any watch, so a transaction that imports one can write only if the ring reaches back that far.
+A table from a key's hash to its last commit, as Silo and TicToc have, would check a read without looking at other commits. It lost on paper: every writer would
+take a cache miss for each key under the mutex, and ranges need the list anyway.
 
-## Where it goes
+## Hot rows
 
-- **Reads.** Every read of entries passes `TreeView`, `Scan` or `Stripes`, so the set lives in the `View`'s transaction, under a lock for parallel tasks. A scan records as far as it
-  got. A stripe that is read from chunks or skipped by its bounds records its whole range, and so does a jump over dead or unseen ranges. A tracked query is not spread over replicas.
-- **Constraint checks** read at the appended end and hold locks, so they need no record. But a unique violation that the transaction catches is a read of that key.
-- **Writes.** `RowAccess` knows the key where `note_version` does not, and `insert_run` has several. Dropping, truncating or rewriting a tree writes all of it. A rollback to a savepoint may leave
-  keys in the write set, and must leave all in the read set.
-- **Schema changes.** A tracked transaction fails if the schema version has moved and any table that it used has another shape. Catalogs are cached, so their reads pass no `TreeView`.
-- **Coarser sets.** Past a budget, a tree's keys become one range, on either side. That only adds conflicts.
+1. **A writer's snapshot moves before each statement,** if its reads still hold. Nobody can tell: had it read an older row there, it could not have committed.
+2. **A statement that waited for a row takes the newer version,** as READ COMMITTED does, if that was its only read of the row. The lock replaces the read.
+   `FOR UPDATE` does so only over a plain scan, since under a sort the row might no longer be first. If the recheck fails, a join might have found another partner, so that goes on to 3.
+3. **The statement is undone and run again.** It keeps the lock that it waited for, or a hot row would starve it. But if it had changed other rows first, it gives up
+   all of its locks. Otherwise it would come back for those rows in the wrong order, and deadlock with clients that lock in order.
 
-The trap in the night is `holds`, a queue. Its readers scan from the head, so each settle conflicts with every other, unless `SKIP LOCKED` records only the row that it took. That is not serializable, and has to be decided.
+A row whose snapshot version the transaction replaces leaves the read set. So a payment has no reads left, and checks nothing at its commit.
 
-## Fresh reads
+## `SKIP LOCKED`
 
-A replica must learn a position that was confirmed after the statement began, and wait to replay it. `txn/shared_questions.h` has the sharing. But its questions cost the primary 0.7 ms of CPU each, as connections.
-Twelve replicas that each ask a thousand times a second would take all eight cores. A pin's ticket travels in the replication stream for about 0.06 ms, so the position should come back with that, once a voter's round has confirmed it.
+Recorded strictly, each worker of a queue has read the rows that the others hold, so one commit fails all the rest. Recording only the row that was taken would let two
+transactions both find a queue empty and fill it, which PostgreSQL refuses. So the scan is recorded, with two exceptions. A skipped row is cut out of the range.
+Erases are ignored, which covers a skipped row's index entries: a row that was not taken and is now gone cannot change the result. A row that was taken is read like any other.
+
+## The catalog
+
+Catalogs are cached, so their reads pass no `TreeView`. The first rule failed a writer for any schema change but one to a table that it had not used. In the history checker, which grants
+and revokes all the time, 108 of 146 transactions then failed. Now the two catalogs are compared at the commit, outside the mutex, which only checks that the version is still that one.
+Whatever asks for the catalog counts as reading all of it, unless it says that it wants one relation or a routine. So a new function that forgets to say costs a retry, and no anomaly.
+
+Running every SQL case with SERIALIZABLE as the default, and again with REPEATABLE READ, showed two more needless failures. `VALIDATE CONSTRAINT` recorded its scan of the snapshot, and so failed
+if anybody had written to the table since. And a schema change that backed off from a lock looked like a client's rollback to a savepoint.
+
+## What I got wrong
+
+All three were in what lets a lock stand in for a read, which the first model did not have. `models/serializable_locks.pml` now does. My own tests found none of them.
+
+- [A second change of a row excused a stale read](bugs/second-change-excused-a-stale-read.md).
+- [A row that was reached through an index and a lock was not recorded](bugs/locked-row-was-not-recorded.md). The one handle is not the only way to a row's bytes.
+- A schema change that failed behind a savepoint, before there was a snapshot, was no read of the catalog. The generated schedules found that.
+
+Needless conflicts came from reading ahead. A packed leaf came whole as columns under `LIMIT 2`, and the side tree's scan runs 256 entries ahead. The planner's samples would have conflicted with everything.
+
+## Each protection removed once
+
+One build had a switch for each line. The figures are how many of the 17 themes of `tests/history/test_schedules.py` failed, at 400 transactions each.
+
+| Removed | Themes | `test_serializable.py` |
+|---|---|---|
+| Recording a lookup, or many at once | 11, 4 | Fails |
+| A scan's entries forward, backward, or its end | 4, 1, 6 | Fails |
+| A leaf that came as columns | 1 | Passes |
+| A stripe | 1 | Fails |
+| Constraints' checks, or undone writes, after a rollback to a savepoint | 2, 1 | Fails |
+| A failed insert | 4 | Fails |
+| The catalog | 2 | Fails |
+| "Only one read" before taking a newer version | 1 | Passes |
+| The check before a snapshot moves | 17 | Fails |
+| Keys of other levels' writers, of erases, or of inserts | 14, 10, 16 | Fails |
+| Keys of a long run of inserts | 0 | Fails, with a line that was added for it |
+| The scan of `SKIP LOCKED`, or the check under the mutex | 0 | Passes |
+
+## Not done
+
+- A transaction's first statement could start again across a schema change that it waited for. It gets 40001.
+- A full scan conflicts with any change to its table. Testing the changed rows against the scan's condition would spare most of those, but needs their values as well as their keys.
+- A deferrable key that was taken twice for a while conflicts with the transaction that frees it.
+- Nothing counts retries or conflicts for an operator.

@@ -263,9 +263,6 @@ void Session::end_transaction() {
 }
 
 void Session::rolled_back_to_savepoint() {
-  if (SchemaReads* reads = schema_reads()) {
-    reads->note_all_of_newest();  // An error may have told of anything, and DDL has lost its locks.
-  }
   if (wrote_catalog_ || temporary_.has_been_undone()) {
     own_ = own_newest_ = {};
     forget_catalogs();

@@ -160,6 +160,7 @@ View Transaction::newest_view() {
   if (validator_ != nullptr) [[unlikely]] {
     validator_->start();
     view.validator_ = validator_;
+    view.use_ = ReadUse::kUnderLock;
   }
   return at_appended_end(std::move(view));
 }
@@ -176,6 +177,7 @@ View Transaction::copy_view(const View& view) {
   copy.transaction_pin_ = view.transaction_pin_;
   copy.appended_ = view.appended_;
   copy.validator_ = view.validator_;
+  copy.use_ = view.use_;
   copy.snapshot_use_ = view.snapshot_use_;
   copy.private_trees_ = view.private_trees_;
   copy.private_state_ = view.private_state_;

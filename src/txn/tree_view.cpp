@@ -22,10 +22,7 @@ bool TreeView::records_reads() const {
          use_ != ReadUse::kOfReadRow && holds_rows(id_);
 }
 
-// A view that is not the transaction's snapshot is the newest, which is only for checks.
-void TreeView::record(const KeySpan& span) const {
-  view_->validator_->note(span, view_->transaction_pin_ != nullptr ? use_ : ReadUse::kUnderLock);
-}
+void TreeView::record(const KeySpan& span) const { view_->validator_->note(span, use_); }
 
 bool TreeView::read(std::string_view key, std::string& value) const {
   if (records_reads()) [[unlikely]] {

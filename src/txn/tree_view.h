@@ -59,8 +59,7 @@ class TreeView {
   friend class Scan;
   friend class ScanRecord;
   friend class Stripes;
-  TreeView(const View& view, TreeId id, ReadUse use = ReadUse::kResult)
-      : view_(&view), id_(id), use_(use) {}
+  TreeView(const View& view, TreeId id, ReadUse use) : view_(&view), id_(id), use_(use) {}
 
   bool records_reads() const;
   // Only if records_reads().

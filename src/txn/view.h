@@ -42,7 +42,12 @@ class [[nodiscard]] View {
   // schema version see the same catalog, apart from their own transaction's changes.
   Lsn schema_version() const { return snapshot().schema_version; }
 
-  TreeView of(TreeId tree) const { return {*this, tree}; }
+  TreeView of(TreeId tree) const { return {*this, tree, use_}; }
+  // The same view, for a check whose conclusion the transaction's locks keep true.
+  View for_checks() && {
+    use_ = ReadUse::kUnderLock;
+    return std::move(*this);
+  }
 
   // Whether a read has passed over a version by another transaction that this view does not see.
   bool met_newer_version() const { return met_newer_version_; }
@@ -102,6 +107,7 @@ class [[nodiscard]] View {
   PrivateStatePtr private_state_;
   mutable std::shared_ptr<const void> sign_of_life_;  // For private trees that it has erased from.
   mutable bool met_newer_version_ = false;
+  ReadUse use_ = ReadUse::kResult;
 };
 
 }  // namespace baton::txn

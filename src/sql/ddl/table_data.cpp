@@ -62,8 +62,9 @@ void check_rule(Edit& edit, const Table& table, catalog::Columns columns, bool s
     return;
   }
   try {
-    check_rows(edit, edit.transaction().begin_statement(txn::Transaction::Intent::kWrite), table,
-               columns, shared, check);
+    check_rows(edit,
+               edit.transaction().begin_statement(txn::Transaction::Intent::kWrite).for_checks(),
+               table, columns, shared, check);
   } catch (const SqlError& error) {
     if (error.state != sqlstate::kNotNullViolation && error.state != sqlstate::kCheckViolation) {
       throw;

@@ -344,6 +344,10 @@ void TransactionBlock::mark_statement() {
 void TransactionBlock::undo_statement() { undo_to(*statement_mark_); }
 
 void TransactionBlock::undo_to(const Savepoint& savepoint) {
+  if (catalog::SchemaReads* reads = env_.catalogs.schema_reads();
+      reads != nullptr && !std::get<txn::Savepoint>(savepoint.parts).is_for_retry) {
+    reads->note_all_of_newest();  // An error may have told of anything, and DDL loses its locks.
+  }
   parts_.rollback_to(savepoint.parts);
   modes_.read_only = savepoint.read_only;
   work_.resize(savepoint.earlier_work);
