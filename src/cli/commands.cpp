@@ -28,6 +28,8 @@ constexpr int kFailure = 1;
 constexpr int kBadArguments = 2;
 constexpr int kMostJobs = 1024;
 constexpr int kMostReplicas = 2000;
+constexpr const char* kAboutLease =
+    "Such as 10s: a region stops writing if it cannot reach its standby for so long (none)";
 // The type of an option that can make sense of a URL.
 constexpr const char* kTakesUrls = "TEXT|URL";
 
@@ -152,6 +154,9 @@ void add_up(CLI::App& app) {
   up_command.add_option("--replica-cores", options->replica_cores, "Cores that the others share");
   up_command.add_option("--replica-workers", options->replica_workers,
                         "Session threads of each replica (its share of the cores)");
+  CLI::Option* source = up_command.add_option("--standby-of", options->standby_of,
+                                              "Makes it the standby of the cluster in that folder");
+  up_command.add_option("--standby-lease", options->standby_lease, kAboutLease)->needs(source);
   up_command.callback([options] { up(*options); });
 }
 
@@ -182,6 +187,9 @@ void add_init(CLI::App& app) {
                   "Each node's memory budget (65% of its machine's)")
       ->transform(size_in_bytes());
   command.add_option("--data-dir", options->data_dir, "Each node's data folder");
+  CLI::Option* source = command.add_option("--standby-of", options->standby_of,
+                                           "Makes it the standby of the deployment in that folder");
+  command.add_option("--standby-lease", options->standby_lease, kAboutLease)->needs(source);
   command.callback([options] { init(*options); });
 }
 
@@ -362,17 +370,51 @@ void add_recover(CLI::App& app) {
       ->delimiter(',')
       ->required();
   command.callback([choice, vouched] {
-    fmt::print("{} is the primary\n", server::recover(choice->any_node(), *vouched));
+    const std::string primary = server::recover(choice->any_node(), *vouched);
+    primary.empty() ? fmt::print("the standby's record is made again\n")
+                    : fmt::print("{} is the primary\n", primary);
   });
 }
 
 void add_forget(CLI::App& app) {
   auto choice = std::make_shared<ClusterChoice>();
   auto name = std::make_shared<std::string>();
-  CLI::App& command = *app.add_subcommand("forget", "Remove a node that is gone for good");
+  CLI::App& command =
+      *app.add_subcommand("forget", "Remove a node or a standby that is gone for good");
   choice->add_to(command);
-  command.add_option("--node", *name, "Its name")->required();
-  command.callback([choice, name] { server::forget(choice->any_node(), *name); });
+  CLI::App& what = *command.add_option_group("What");
+  what.add_option("--node", *name, "Its name");
+  what.add_flag("--standby")->description("The standby cluster");
+  what.require_option(1);
+  command.callback([choice, name] {
+    name->empty() ? server::forget_standby(choice->any_node())
+                  : server::forget(choice->any_node(), *name);
+  });
+}
+
+void add_promote(CLI::App& app) {
+  auto choice = std::make_shared<ClusterChoice>();
+  CLI::App& command = *app.add_subcommand("promote", "Put a standby cluster in charge");
+  choice->add_to(command);
+  auto force = std::make_shared<bool>();
+  command.add_flag("--force", *force,
+                   "The other region is lost: give up the commits that have not arrived");
+  auto seconds = std::make_shared<unsigned>(600);
+  command.add_option("--warm-seconds", *seconds,
+                     "How long it may take to fill its caches first (600)");
+  command.callback([choice, force, seconds] {
+    fmt::print("{} is the primary\n", server::promote(choice->any_node(), server::Force{*force},
+                                                      std::chrono::seconds(*seconds)));
+  });
+}
+
+void add_reopen(CLI::App& app) {
+  auto choice = std::make_shared<ClusterChoice>();
+  CLI::App& command = *app.add_subcommand(
+      "reopen", "Open a cluster that cannot reach its standby, which you know was not promoted");
+  choice->add_to(command);
+  command.callback(
+      [choice] { fmt::print("{} is the primary\n", server::reopen(choice->any_node())); });
 }
 
 void add_verifier(CLI::App& app) {
@@ -392,9 +434,9 @@ int run_command_line(std::vector<std::string> arguments) {
   CLI::App app("A multi-version transactional store that speaks the PostgreSQL protocol", "baton");
   app.set_version_flag("--version", fmt::format("baton {}", kThisRelease.name));
   app.require_subcommand(1);
-  for (const auto add :
-       {add_up, add_init, add_serve, add_status, add_dump, add_restore, add_backup, add_check,
-        add_switchover, add_raise_version, add_recover, add_forget, add_verifier}) {
+  for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore, add_backup,
+                         add_check, add_switchover, add_raise_version, add_recover, add_promote,
+                         add_reopen, add_forget, add_verifier}) {
     add(app);
   }
   refuse_urls(app);

@@ -85,6 +85,18 @@ std::string warning_as_text(Nodes nodes) {
   return "";
 }
 
+std::string partner_as_text(const Nodes& nodes) {
+  const auto node = std::ranges::find_if(nodes, [](const auto& of) { return !of.partner.empty(); });
+  return node == nodes.end()
+             ? ""
+             : fmt::format("\n{} {}{}\n",
+                           node->is_standby ? "This cluster is the standby of" : "Its standby is",
+                           node->partner,
+                           std::ranges::any_of(nodes, &cluster::NodeStatus::hears_partner)
+                               ? ""
+                               : ", which does not answer");
+}
+
 // Only during an upgrade.
 std::string releases_as_text(Nodes nodes) {
   std::erase_if(nodes, [](const auto& node) { return node.release.empty(); });
@@ -103,7 +115,8 @@ std::string positions_as_text(const Nodes& nodes) {
   Table members = {{"NAME", "ROLE", "HOST", "PORT", "PID", "UPSTREAM", "TRUSTED", "EPOCH",
                     "APPENDED", "DURABLE", "SAVED", "PUBLISHED", ""}};
   std::ranges::transform(nodes, std::back_inserter(members), node_row);
-  return align(members) + holders_as_text(nodes) + releases_as_text(nodes) + warning_as_text(nodes);
+  return align(members) + holders_as_text(nodes) + releases_as_text(nodes) +
+         partner_as_text(nodes) + warning_as_text(nodes);
 }
 
 // How far a node's snapshots are behind the newest commit that any node shows. The nodes answer a

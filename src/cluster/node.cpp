@@ -31,6 +31,9 @@ const char* role_of(const Member& node, const Record& record, bool leads) {
   if (node.page_server) {
     return "pages";
   }
+  if (record.region.part == Part::kStandby) {
+    return "replica";
+  }
   if (leads) {
     return "primary";
   }
@@ -59,6 +62,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
 Node::Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
            runtime::Listener listener)
     : failed_(std::move(failed)),
+      has_page_servers_(options.cluster.page_copies != 0),
       door_(door),
       folder_(options.store.storage.dir, options.cluster.name),
       memory_(options.store.storage.dir, !folder_.cluster_id().empty()),
@@ -74,7 +78,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .never_votes = options.never_votes || options.borrows,
               .newest_version = kThisRelease.newest,
               .borrows = options.borrows},
-             options.cluster.secret),
+             options.cluster.secret, {options.cluster.name, options.cluster.etcd}),
       receipts_(options.store.storage.dir, options.cluster.secret, peers_.self().incarnation),
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
                 memory_.at_start().record),
@@ -85,7 +89,8 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
       etcd_watch_(options.cluster),
       pages_(options.cluster, folder_, memory_, peers_),
       role_runner_(options.store, folder_, memory_, receipts_, door, peers_, pages_,
-                   {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
+                   {.facts_changed = [this] { tell([] {}); }, .failed = failed_}),
+      partner_watch_(options.cluster, std::bind_front(&Node::on_sighting, this)) {
   door.show_replicas([this] { return role_runner_.replicas(); });
   folder_.publish_peer_port(listener.port());
   acceptor_.emplace(
@@ -131,6 +136,10 @@ NodeStatus Node::status() {
     status.unprotected = status.unprotected.empty() ? etcd_watch_.problem() : status.unprotected;
     status.record_went_back = protocol_.record_went_back();
     complaint = protocol_.complaint();
+    const Region& region = protocol_.record().region;
+    status.partner = region.partner.name;
+    status.is_standby = region.part == Part::kStandby;
+    status.hears_partner = protocol_.hears_partner();
   }
   role_runner_.describe(status);
   status.mention(!complaint.empty(), complaint);
@@ -164,6 +173,7 @@ void Node::drive(const std::stop_token& stop) {
     const bool joined = protocol_.record().revision != 0;
     epoch_ = protocol_.record().epoch;
     peers_.learn(protocol_.holders());
+    watch_partner(facts);
     role_runner_.obey(orders, protocol_.record(),
                       joined ? protocol_.obstacle() : registry_problem_);
     if (joined) {
@@ -191,6 +201,51 @@ void Node::drive(const std::stop_token& stop) {
                       is_voter() ? cpu_.plan_pause(orders.longest_pause) : orders.longest_pause,
                       [this]() REQUIRES_LOCK(mutex_) { return step_due_; });
   }
+}
+
+// A voter's reads are its lease, and how it hears of a promotion. A standby's find the primary.
+void Node::watch_partner(const Facts& facts) {
+  constexpr Duration kQuickPause = 100ms;
+  constexpr Duration kVotersPause = 250ms;
+  const Region& region = protocol_.record().region;
+  const bool is_standby = region.part == Part::kStandby;
+  const bool is_lost = is_standby && !facts.connected;
+  const Duration turn =
+      Duration(1s) * static_cast<Duration::rep>(peers_.member_count()) /
+      static_cast<Duration::rep>(is_lost ? kUrgentReadsPerSecond : kIdleReadsPerSecond);
+  peers_.set_partner(region.partner.name);
+  partner_watch_.watch(is_standby || is_voter() ? region.partner : Partner{},
+                       is_voter() ? (is_lost ? kQuickPause : kVotersPause)
+                                  : std::max<Duration>(turn, is_lost ? kQuickPause : 1s),
+                       is_voter());
+}
+
+void Node::on_sighting(const std::string& partner, const RegistryContents& contents,
+                       Deadline asked) {
+  peers_.learn_abroad(partner, contents);
+  tell([&]() REQUIRES_LOCK(mutex_) {
+    protocol_.on_sighting(partner, contents.state.record, asked);
+    if (contents.state.record.region.part != Part::kStandby &&
+        protocol_.record().region.part == Part::kStandby) {
+      partners_password_ = contents.password;
+    }
+  });
+}
+
+// A standby gets no log until the record names it, since only then is its promotion looked for.
+std::string Node::why_not_fed(const Call& call) try {
+  if (has_page_servers_) {
+    return "a cluster with page servers cannot have a standby";
+  }
+  const ThreadLock lock(mutex_);
+  const Partner known = protocol_.record().region.partner;
+  if (known != call.cluster &&
+      (known.name != call.cluster.name || protocol_.stance() == Stance::kLeading)) {
+    protocol_.pair_with(call.cluster);
+  }
+  return known.name == call.cluster.name ? "" : "it has yet to note this standby in etcd";
+} catch (const SqlError& refusal) {
+  return refusal.message;
 }
 
 void Node::canvass_others(const Names& voters) {
@@ -226,9 +281,13 @@ void Node::send(const Beacon& beacon) {
 void Node::log_changes(const Record& record, Stance stance, const std::string& obstacle) {
   static constexpr std::array kStances = {"following", "without a primary", "a candidate",
                                           "the primary", "stepping aside"};
-  std::string line = fmt::format("epoch {} is {}'s, with voters {}; this node is {}{}{}",
-                                 raw(record.epoch), record.primary, fmt::join(record.voters, ", "),
-                                 kStances.at(raw(stance)), obstacle.empty() ? "" : ": ", obstacle);
+  std::string line =
+      record.region.part == Part::kStandby
+          ? fmt::format("this cluster is the standby of {}{}{}", record.region.partner.name,
+                        obstacle.empty() ? "" : ": ", obstacle)
+          : fmt::format("epoch {} is {}'s, with voters {}; this node is {}{}{}", raw(record.epoch),
+                        record.primary, fmt::join(record.voters, ", "), kStances.at(raw(stance)),
+                        obstacle.empty() ? "" : ": ", obstacle);
   if (line != last_logged_) {
     spdlog::info("{}", line);
     last_logged_ = std::move(line);
@@ -282,13 +341,21 @@ void Node::wait_for_turn(ThreadLock& lock, const std::stop_token& stop) {
 }
 
 RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry) try {
+  ThreadLock lock(mutex_);
+  const std::string partners_password = std::exchange(partners_password_, {});
+  lock.unlock();
+  if (!partners_password.empty()) {
+    password_.reconcile(partners_password);
+  }
   RegistryState state = membership_.consult(request, hurry);
   if (state.went_back) {
     ask_voters_for_password(request);
   } else {
     use_password();
-    pages_.set_roles(state.record.primary, state.record.voters);
-    share_calls_.set_roles(state.record.primary, state.record.voters);
+    const std::string primary =
+        state.record.region.part == Part::kStandby ? "" : state.record.primary;
+    pages_.set_roles(primary, state.record.voters);
+    share_calls_.set_roles(primary, state.record.voters);
     door_.list_nodes(nodes_in(peers_.members(), state.record));
   }
   return state;
@@ -338,7 +405,7 @@ void Node::ask_voters_for_password(const RegistryRequest& request) {
 // On a fiber, so whatever may wait for the store or the disk goes to a thread.
 void Node::answer(replication::Channel& channel) {
   const Call call = receive_call(channel);
-  if (!call.to.empty() && call.to != peers_.self().name) {
+  if (!call.to.empty() && call.to != peers_.self().name && call.to != peers_.own_name_abroad()) {
     if (!misdialled_.exchange(true)) {
       spdlog::warn("a call for {} has reached this node; check how its name resolves", call.to);
     }
@@ -415,7 +482,25 @@ void Node::converse(const Call& call, replication::Channel& channel) {
       return role_runner_.understudy().warm_up(channel);
     case Purpose::kVouch:
       return take_operators_word(call, channel);
+    case Purpose::kHandOver:
+      return obey_operator(channel, "hand over to the standby",
+                           [&]() REQUIRES_LOCK(mutex_) { protocol_.begin_handover(call.names); });
+    case Purpose::kReopen:
+      return obey_operator(channel, "go on without the standby",
+                           [&]() REQUIRES_LOCK(mutex_) { protocol_.reopen(ReadLease::now()); });
+    case Purpose::kForgetStandby:
+      return obey_operator(channel, "forget the standby",
+                           [&]() REQUIRES_LOCK(mutex_) { protocol_.pair_with({}); });
   }
+}
+
+void Node::obey_operator(replication::Channel& channel, std::string_view what,
+                         const std::function<void()>& event) {
+  spdlog::warn("an operator asks this node to {}", what);
+  answer_call(channel, [&] {
+    tell(event);
+    return json();
+  });
 }
 
 void Node::take_operators_word(const Call& call, replication::Channel& channel) {
@@ -450,6 +535,9 @@ void Node::feed(const Call& call, replication::Channel& channel) {
   lock.unlock();
   if (call.votes && !votes) {
     return;
+  }
+  if (const std::string why = is_abroad(call.from.name) ? why_not_fed(call) : ""; !why.empty()) {
+    return channel.send(to_text(why), after(kSilenceLimit));
   }
   const auto work = [&] { role_runner_.feed(call.from, call.epoch, channel); };
   votes ? replication::converse_on_thread(channel, work)

@@ -16,6 +16,7 @@
 #include "cluster/door.h"
 #include "cluster/etcd/etcd_watch.h"
 #include "cluster/etcd/membership.h"
+#include "cluster/etcd/partner_watch.h"
 #include "cluster/folder.h"
 #include "cluster/peers/link.h"
 #include "cluster/peers/peers.h"
@@ -74,16 +75,23 @@ class Node {
   void use_password();
   void ask_voters_for_password(const RegistryRequest& request);
 
+  void watch_partner(const Facts& facts) REQUIRES_LOCK(mutex_);
+  void on_sighting(const std::string& partner, const RegistryContents& contents, Deadline asked);
+  std::string why_not_fed(const Call& call);
+
   void canvass_others(const Names& voters);
   KnownPast tell_past();
 
   void answer(replication::Channel& channel);
   void converse(const Call& call, replication::Channel& channel);
   void feed(const Call& call, replication::Channel& channel);
+  void obey_operator(replication::Channel& channel, std::string_view what,
+                     const std::function<void()>& event);
   void take_operators_word(const Call& call, replication::Channel& channel);
   void hear_beacons(replication::Channel& channel);
 
   const std::function<void(const std::string&)> failed_;
+  const bool has_page_servers_;
   Door& door_;
   Folder folder_;
   Memory memory_;
@@ -95,6 +103,7 @@ class Node {
   Protocol protocol_ GUARDED_BY_LOCK(mutex_);
   std::string registry_problem_ GUARDED_BY_LOCK(mutex_);
   std::string sealed_password_ GUARDED_BY_LOCK(mutex_);
+  std::string partners_password_ GUARDED_BY_LOCK(mutex_);  // On a standby, until it is used.
   bool step_due_ GUARDED_BY_LOCK(mutex_) = false;
   bool stopping_ GUARDED_BY_LOCK(mutex_) = false;
   std::uint64_t words_heard_ GUARDED_BY_LOCK(mutex_) = 0;  // Of operators.
@@ -133,6 +142,7 @@ class Node {
   replication::ThreadQuota snapshot_threads_{16};  // Every import by name comes here.
   replication::ThreadQuota status_threads_{2};
   std::optional<replication::Acceptor> acceptor_;
+  PartnerWatch partner_watch_;
   std::jthread registrar_;
   std::jthread canvasser_;  // Started by driver_.
   std::jthread driver_;

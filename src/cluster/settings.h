@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "cluster/protocol/types.h"
 #include "replication/secret.h"
 #include "runtime/tls.h"
 
@@ -24,6 +25,18 @@ struct Settings {
   // start, if the data will not fit on one machine's disks (journal/page-servers.md).
   unsigned page_copies = 0;
   runtime::TlsFiles etcd_tls;  // For https endpoints. Unlike the rest, these are each node's own.
+  // A cluster that is created with this is that one's standby. Later only the addresses count.
+  Partner standby_of;
+  // Only read then too. With it, a region that is cut off surely stops before a forced promotion
+  // ends. It is off because the region in charge then stops whenever it cannot reach the other for
+  // this long. Set it where two writers are worse than that (journal/standby-region.md).
+  std::chrono::milliseconds standby_lease{};
+
+  Region first_region() const {
+    return {.part = standby_of.name.empty() ? Part::kInCharge : Part::kStandby,
+            .partner = standby_of,
+            .lease_ms = static_cast<std::uint64_t>(standby_lease.count())};
+  }
 };
 
 }  // namespace baton::cluster

@@ -10,6 +10,7 @@
 namespace baton::cluster {
 
 void describe_store(txn::Store& store, NodeStatus& status) {
+  status.last_commit_time = store.last_commit_time();
   status.published = store.published();
   status.saved = store.log().saved();
   status.durable = store.log().durable();

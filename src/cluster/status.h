@@ -67,8 +67,13 @@ struct NodeStatus {
   std::string zone;
   std::string release;
   ClusterVersion cluster_version{};
-  ClusterVersion newest_version{};  // That its release works in.
-  bool borrows = false;             // It is a replica with neither pages nor log on its disk.
+  ClusterVersion newest_version{};      // That its release works in.
+  bool borrows = false;                 // It is a replica with neither pages nor log on its disk.
+  std::string partner;                  // The cluster in the other region, if any.
+  bool is_standby = false;              // Of that one.
+  bool hears_partner = false;           // Its etcd has just answered this node.
+  std::uint64_t standby_lag_bytes = 0;  // On a primary: saved log that its standby lacks.
+  std::int64_t last_commit_time = 0;    // As in txn::Store.
 };
 
 // The first fills in the positions and counters. The second reads pages.
@@ -83,6 +88,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     unprotected, record_went_back, epoch, appended, durable, saved, published, holders,
     retained_bytes, cleanup_bytes, transactions, connections, requests, counters, damaged_pages,
     shards, shards_to_copy, archive_backlog_bytes, archive_broken, archived, zone, release,
-    cluster_version, newest_version, stranded, refuses_writes, cleared, warming, borrows)
+    cluster_version, newest_version, stranded, refuses_writes, cleared, warming, borrows, partner,
+    is_standby, hears_partner, standby_lag_bytes, last_commit_time)
 
 }  // namespace baton::cluster

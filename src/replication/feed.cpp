@@ -62,6 +62,11 @@ void Feed::withhold_confirmations(const std::vector<std::string>& replicas) {
   unconfirmed_ = {replicas.begin(), replicas.end()};
 }
 
+std::map<std::string, Lsn> Feed::followers_abroad() {
+  const ThreadLock lock(mutex_);
+  return abroad_;
+}
+
 std::vector<RelayTree::Entry> Feed::replicas() {
   const ThreadLock lock(mutex_);
   return tree_.entries(Clock::now());
@@ -161,6 +166,9 @@ std::optional<Lsn> Feed::start_for(const Request& request, std::uint64_t most_by
 
 Answer Feed::place(const Peer& follower, std::optional<Lsn> from) {
   const ThreadLock lock(mutex_);
+  if (follower.is_abroad) {
+    abroad_[follower.name] = {};
+  }
   const std::optional<RelayTree::Place> place =
       tree_.place(follower, from, {.oldest = log_.oldest(), .guests = streams_.count(Seat::kGuest)},
                   Clock::now());
@@ -192,6 +200,9 @@ void Feed::hear(std::vector<Standing> standings) {
     }
     kept_log_->note_durable(standing.name, standing.durable);
     const ThreadLock lock(mutex_);
+    if (const auto far = abroad_.find(standing.name); far != abroad_.end()) {
+      far->second = standing.durable;
+    }
     if (standing.ticket != 0 && !unconfirmed_.contains(standing.name)) {
       streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});
     }

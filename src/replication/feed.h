@@ -36,6 +36,9 @@ class Feed : private Streams::Source {
   // Neither they nor the other `voters` are sent to a relay.
   void set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
                   std::vector<std::string> voters = {});
+  // These two are as in Streams.
+  Lsn acknowledged() const { return streams_.acknowledged(); }
+  void count_until(Deadline until) { streams_.count_until(until); }
   void set_in_office(bool in_office) { in_office_ = in_office; }
   // While this is off, a damaged follower that can go on from its own log keeps its data.
   void set_replacing_damaged(bool replacing) { replacing_damaged_ = replacing; }
@@ -43,6 +46,8 @@ class Feed : private Streams::Source {
   void withhold_confirmations(const std::vector<std::string>& replicas);
   // How far each follower that takes log from this node holds it durably.
   std::map<std::string, Lsn> followers() { return streams_.followers(); }
+  // The same of the standby's nodes, as each last reported through whichever relays.
+  std::map<std::string, Lsn> followers_abroad();
   // Every replica that is reporting, through whichever relays.
   std::vector<RelayTree::Entry> replicas();
   void postpone_leases(Duration by, Deadline now) { leases_->postpone(by, now); }
@@ -71,6 +76,7 @@ class Feed : private Streams::Source {
   RelayTree tree_ GUARDED_BY_LOCK(mutex_);
   std::set<std::string> awaiting_copy_ GUARDED_BY_LOCK(mutex_);  // Damaged, but needed for now.
   std::set<std::string> unconfirmed_ GUARDED_BY_LOCK(mutex_);
+  std::map<std::string, Lsn> abroad_ GUARDED_BY_LOCK(mutex_);
   std::atomic<bool> in_office_ = true;
   std::atomic<bool> replacing_damaged_ = true;
   Streams streams_;

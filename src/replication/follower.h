@@ -30,6 +30,9 @@ class Follower {
   // Becomes the store's pin confirmer. Must outlive the store's sessions.
   Follower(txn::Store& store, std::string name);
 
+  // What the primary knows this node by. Not during follow().
+  void set_name(std::string name) { name_ = std::move(name); }
+
   // If the answer is to take log, cuts whatever the primary does not share. Whatever the answer,
   // throws OtherHistory if the logs differ, or if they did before and can no longer be compared.
   Answer request(Channel& channel, bool guest = false, bool damaged = false, bool differed = false);
@@ -70,7 +73,7 @@ class Follower {
 
   txn::Store& store_;
   log::Log& log_;
-  const std::string name_;
+  std::string name_;
 
   // Used by follow() alone.
   std::string unpacked_;

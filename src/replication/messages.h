@@ -41,7 +41,8 @@ struct Peer {
   // Only the primary knows these two.
   bool may_vote = whole;
   std::string zone{};
-  bool borrows = false;  // It keeps no pages, and only its newest log. It is not whole.
+  bool borrows = false;    // It keeps no pages, and only its newest log. It is not whole.
+  bool is_abroad = false;  // It is of the standby cluster. Only the primary knows.
 };
 
 struct Request {

@@ -24,7 +24,7 @@ constexpr std::size_t kMostSlow = 32;     // More are a sign of overload.
 // Below one that cannot vote, which may be far away, a replica would never ask again when a root's
 // place fell free, and so could never take a voter's.
 bool is_near_enough(const Peer& source, const Peer& replica) {
-  return source.may_vote || !replica.may_vote;
+  return (source.may_vote || !replica.may_vote) && (!source.is_abroad || replica.is_abroad);
 }
 
 bool is_page_server(const Peer& peer) { return !peer.whole && !peer.borrows; }
@@ -209,7 +209,8 @@ std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool
                                                           Deadline now) {
   const auto guests = [](const Node& each) { return each.standing->guests + each.guests_sent; };
   const auto cost = [&](const Node& each) {
-    return std::tuple(std::ranges::count(node.failed_parents, &each), is_voter(each),
+    return std::tuple(std::ranges::count(node.failed_parents, &each),
+                      each.peer.is_abroad != node.peer.is_abroad, is_voter(each),
                       path_to(each, now)->lags, guests(each) >= kGuests,
                       each.peer.zone != node.peer.zone, each.host != node.host, guests(each));
   };
@@ -246,8 +247,8 @@ RelayTree::Node* RelayTree::choose_host(const Node& node, Lsn from, Deadline now
   Node* best = nullptr;
   for (auto& [name, each] : nodes_) {
     const std::optional<Path> path = path_to(each, now);
-    if (path && !path->lags && !each.peer.borrows && each.standing->oldest <= from &&
-        each.standing->guests + each.guests_sent < kGuests &&
+    if (path && !path->lags && !each.peer.borrows && each.peer.is_abroad == node.peer.is_abroad &&
+        each.standing->oldest <= from && each.standing->guests + each.guests_sent < kGuests &&
         (best == nullptr || cost(each) < cost(*best))) {
       best = &each;
     }
@@ -259,10 +260,14 @@ bool RelayTree::is_root(const Node& node, Deadline now) const {
   return node.parent == nullptr && now < node.present_until && !node.guest && !is_voter(node);
 }
 
+// The log crosses to a standby once, whatever zones and kinds of node that has.
 RelayTree::Roots RelayTree::count_roots(const Peer& like, Deadline now) const {
-  Roots roots;
+  Roots roots{.wanted = !like.is_abroad ? kRoots : like.whole ? 1 : 0};
   for (const auto& [name, each] : nodes_) {
-    if (each.peer.zone != like.zone) {
+    if (each.peer.is_abroad != like.is_abroad) {
+      continue;
+    }
+    if (each.peer.zone != like.zone && !like.is_abroad) {
       roots.wanted = 1;
     } else if (each.peer.whole == like.whole && each.peer.may_vote == like.may_vote &&
                each.peer.borrows == like.borrows && is_root(each, now)) {
@@ -334,8 +339,8 @@ bool RelayTree::neighbour_is_arriving(const Node& node, Deadline now) const {
 // One that is not whole feeds only its own kind.
 bool RelayTree::may_feed(const Node& parent, const Node& child) const {
   const bool is_alike = !child.peer.whole && parent.peer.borrows == child.peer.borrows;
-  return !is_voter(parent) && (parent.peer.whole || is_alike) &&
-         is_near_enough(parent.peer, child.peer);
+  return !is_voter(parent) && parent.peer.is_abroad == child.peer.is_abroad &&
+         (parent.peer.whole || is_alike) && is_near_enough(parent.peer, child.peer);
 }
 
 bool RelayTree::anyone_keeps(const Node& node, Lsn from, Deadline now) const {

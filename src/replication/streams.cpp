@@ -10,6 +10,7 @@
 #include "replication/kept_log.h"
 #include "replication/relay_tree.h"
 #include "runtime/thread.h"
+#include "txn/read_lease.h"
 
 namespace baton::replication {
 namespace {
@@ -178,7 +179,13 @@ void Streams::leave(Stream& stream) {
 void Streams::assign(Stream& stream) {
   stream.fed = contains(fed_, stream.name);
   stream.counted = contains(counted_, stream.name);
-  if (stream.counted) {
+  acknowledge_if_counted(stream);
+}
+
+void Streams::acknowledge_if_counted(const Stream& stream) {
+  if (const Deadline until = counts_until_;
+      stream.counted && (until == kNever || txn::ReadLease::now() < until)) {
+    acknowledged_ = std::max(acknowledged_.load(), stream.durable);
     log_.acknowledge(stream.durable);
   }
 }
@@ -200,9 +207,7 @@ void Streams::read_reports(Stream& stream) {
     {
       const ThreadLock lock(mutex_);
       stream.durable = report.durable;
-      if (stream.counted) {
-        log_.acknowledge(report.durable);
-      }
+      acknowledge_if_counted(stream);
       for (const Standing& standing : report.standings) {
         if (standing.ticket != 0) {
           stream.awaited[standing.name] = standing.ticket;

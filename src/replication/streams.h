@@ -67,6 +67,10 @@ class Streams {
   // A follower that is no longer among `voters` loses its seat. Returns whether anything changed.
   bool set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
                   const std::vector<std::string>& voters);
+  // After that time, on the read lease's clock, no report saves log.
+  void count_until(Deadline until) { counts_until_ = until; }
+  // The most that a report has been counted for. No more than this will be saved without another.
+  Lsn acknowledged() const { return acknowledged_; }
   // How far each follower that takes log holds it durably.
   std::map<std::string, Lsn> followers();
 
@@ -106,6 +110,7 @@ class Streams {
   bool enter(Stream& stream);
   void leave(Stream& stream);
   void assign(Stream& stream) REQUIRES_LOCK(mutex_);
+  void acknowledge_if_counted(const Stream& stream) REQUIRES_LOCK(mutex_);
   void end(Stream& stream);
   std::size_t count_locked(Seat seat) const REQUIRES_LOCK(mutex_);
 
@@ -120,6 +125,8 @@ class Streams {
   Source& source_;
   Parcels parcels_;
   std::atomic<Duration> interval_ = kShortestInterval;
+  std::atomic<Deadline> counts_until_ = kNever;
+  std::atomic<Lsn> acknowledged_{};  // Written under mutex_.
   runtime::Watermark changes_;
   std::atomic<std::uint64_t> change_count_ = 0;
 

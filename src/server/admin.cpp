@@ -60,12 +60,15 @@ void warm_up(const Config& config, const Member& voter, Deadline deadline) try {
   spdlog::debug("{} does not warm up: {}", voter.name, error.what());
 }
 
+}  // namespace
+
 void warm_up_heirs(const Config& config, const cluster::RegistryContents& contents,
                    const std::string& target, Duration longest) {
   const cluster::Record& record = contents.state.record;
   std::vector<Member> heirs = members_of(contents);
   std::erase_if(heirs, [&](const Member& member) {
-    return !cluster::contains(record.voters, member.name) || member.name == record.primary ||
+    return !cluster::contains(record.voters, member.name) ||
+           (member.name == record.primary && record.region.part != cluster::Part::kStandby) ||
            (!target.empty() && member.name != target);
   });
   if (longest > 0s && record.version >= pages::kVersionOfHotPages) {
@@ -77,8 +80,6 @@ void warm_up_heirs(const Config& config, const cluster::RegistryContents& conten
     });
   }
 }
-
-}  // namespace
 
 NodeStatus query_node(const Config& config) {
   const Member node = member_of(config);

@@ -34,8 +34,21 @@ ClusterVersion raise_version(const Config& config);
 // the named voters'. They and a majority of voters must be running, if only on empty disks. They
 // first take whatever saved log any other running node has, and commits that none holds are lost.
 // If etcd has lost the record or gone back to an old one, `vouched` must name all of its last
-// voters. Returns the new primary's name.
+// voters. Returns the new primary's name, which is empty if the cluster is a standby.
 std::string recover(const Config& config, const std::vector<std::string>& vouched);
+
+// Puts the standby of these settings in charge, and returns its primary once that takes writes. It
+// loses nothing, and the partner becomes its standby. Run again, here or there, it finishes or
+// undoes a switch that was interrupted. With force it asks the partner nothing, and gives up the
+// commits that have not arrived. Standard error says which those may be.
+enum class Force : bool { kNo, kYes };
+std::string promote(const Config& config, Force by_force, Duration longest_warming);
+
+// Opens a cluster that is shut because it cannot reach its standby, and returns its primary.
+std::string reopen(const Config& config);
+
+// The cluster has no standby from then on. That must be down.
+void forget_standby(const Config& config);
 
 // Founds the cluster at once. Only for an etcd that is new, and that no running node can have used.
 void found_cluster(const Config& config);

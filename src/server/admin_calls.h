@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "cluster/etcd/registry.h"
 #include "cluster/peers/call.h"
+#include "cluster/recovery/known_past.h"
 #include "cluster/status.h"
 #include "server/config.h"
 
@@ -35,5 +36,17 @@ cluster::NodeStatus status_of_primary(const Config& config,
 bool takes_writes(const cluster::NodeStatus& status);
 // Returns its name.
 std::string await_primary_after(const Config& config, Epoch epoch, Duration election_limit);
+// Has the voters that could take over, or only `target`, read the primary's hot pages.
+void warm_up_heirs(const Config& config, const cluster::RegistryContents& contents,
+                   const std::string& target, Duration longest);
+
+// A record for those voters that is beyond all that the nodes and etcd know of, and whatever a node
+// that is down may know.
+cluster::Record record_after(const cluster::Record& in_etcd,
+                             const std::vector<cluster::KnownPast>& nodes,
+                             const cluster::Names& voters);
+// As recover(), on the word that the running voters' disks will do.
+std::string open_from_running_voters(const Config& config,
+                                     const cluster::RegistryContents& contents);
 
 }  // namespace baton::server

@@ -191,7 +191,10 @@ void validate_encryption(const Config& config) {
   require(config.tls || config.trusts_network || runtime::Address{config.host}.is_loopback(), "tls",
           "given when \"host\" is beyond loopback. Add a [tls] table, as `baton init` does, or "
           "set tls = false on a private network");
-  for (const std::string& text : config.cluster.value_or(cluster::Settings{}).etcd) {
+  const cluster::Settings settings = config.cluster.value_or(cluster::Settings{});
+  cluster::Names urls = settings.etcd;
+  urls.insert(urls.end(), settings.standby_of.etcd.begin(), settings.standby_of.etcd.end());
+  for (const std::string& text : urls) {
     const cluster::Endpoint url = *cluster::Endpoint::parse(text);
     require(url.encrypted || config.trusts_network || url.address.is_loopback(), "cluster.etcd",
             "https addresses beyond loopback, unless tls = false");
@@ -209,6 +212,19 @@ void validate_cluster(const cluster::Settings& settings) {
   };
   require(!settings.etcd.empty() && std::ranges::all_of(settings.etcd, is_endpoint), "cluster.etcd",
           "a list of addresses such as \"https://10.0.0.1:2379\"");
+  if (const cluster::Partner& partner = settings.standby_of; partner != cluster::Partner{}) {
+    require_name(partner.name, "cluster.standby_of.name");
+    require(partner.name != settings.name, "cluster.standby_of.name", "another cluster's");
+    require(!partner.etcd.empty() && std::ranges::all_of(partner.etcd, is_endpoint),
+            "cluster.standby_of.etcd", "that cluster's cluster.etcd");
+    require(settings.page_copies == 0, "cluster.page_copies",
+            "0 in a standby, since standbys do not support page servers");
+  }
+  require(
+      settings.standby_lease == std::chrono::seconds(0) ||
+          (settings.standby_lease >= std::chrono::seconds(2) &&
+           settings.standby_lease <= std::chrono::minutes(10) && !settings.standby_of.name.empty()),
+      "cluster.standby_of.lease", R"(a time from "2s" to "10min", in a standby)");
   const std::set<std::string> voters(settings.first_voters.begin(), settings.first_voters.end());
   require(voters.size() == settings.first_voters.size() && voters.size() >= 2 && voters.size() <= 3,
           "cluster.first_voters", "two or three different node names");
@@ -339,6 +355,15 @@ Config from_toml(toml::table table, const fs::path& folder) {
     inner->list("etcd", settings.etcd);
     inner->list("first_voters", settings.first_voters);
     inner->number("page_copies", settings.page_copies, 8U);
+    if (auto source = inner->table("standby_of")) {
+      source->text("name", settings.standby_of.name);
+      require_name(settings.standby_of.name, "cluster.standby_of.name");
+      source->list("etcd", settings.standby_of.etcd);
+      std::string lease;
+      source->text("lease", lease);
+      settings.standby_lease = lease_of(lease);
+      source->refuse_the_rest();
+    }
     inner->refuse_the_rest();
   }
   top.refuse_the_rest();
@@ -424,6 +449,11 @@ std::chrono::milliseconds history_of(const Config& config) {
   return time_with_unit(config.history).value_or(std::chrono::milliseconds());
 }
 
+std::chrono::milliseconds lease_of(const std::string& text) {
+  return text.empty() ? std::chrono::milliseconds()
+                      : time_with_unit(text).value_or(std::chrono::milliseconds(-1));
+}
+
 bool is_url(const std::string& text) {
   return RE2::PartialMatch(text, R"(^\s*[A-Za-z][A-Za-z0-9+.-]*:/)");
 }
@@ -501,6 +531,14 @@ void write_config(const Config& config, const fs::path& file) {
                                         {"etcd", to_toml(settings->etcd)},
                                         {"first_voters", to_toml(settings->first_voters)},
                                         {"page_copies", settings->page_copies}});
+    if (!settings->standby_of.name.empty()) {
+      toml::table source{{"name", settings->standby_of.name},
+                         {"etcd", to_toml(settings->standby_of.etcd)}};
+      if (settings->standby_lease.count() != 0) {
+        source.insert("lease", fmt::format("{}ms", settings->standby_lease.count()));
+      }
+      table["cluster"].as_table()->insert("standby_of", source);
+    }
     if (etcd_files(config).certificate != config.tls.value_or(runtime::TlsFiles{}).certificate) {
       table["cluster"].as_table()->insert("etcd_tls", to_toml(settings->etcd_tls, file));
     }

@@ -81,6 +81,9 @@ std::optional<std::chrono::milliseconds> backup_interval_of(const Config& config
 // Zero if it is off.
 std::chrono::milliseconds history_of(const Config& config);
 
+// For cluster::Settings::standby_lease. What is no time with a unit gives one that is refused.
+std::chrono::milliseconds lease_of(const std::string& text);
+
 // What a caller on the peer port must know. A standalone node has only the one secret.
 inline replication::Secret peer_secret(const Config& config) {
   return config.cluster ? config.cluster->secret

@@ -71,7 +71,8 @@ std::vector<KnownPast> Hearing::hear_all() {
   std::map<std::string, Testimony> heard;
   for (const Deadline end = after(kOpeningLimit);; std::this_thread::sleep_for(kBetweenHearings)) {
     const cluster::RegistryContents contents = registry_of(config_).read();
-    const bool may_return = cluster::is_remade(contents.state.record, contents.state.note);
+    const bool may_return = cluster::is_remade(contents.state.record, contents.state.note) &&
+                            contents.state.record.region.part != cluster::Part::kForced;
     const std::vector<cluster::Member> members = members_of(contents);
     for (const cluster::Member& member : members) {
       patience.try_emplace(member.name, after(kWaitForMember));

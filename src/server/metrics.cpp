@@ -65,6 +65,12 @@ void add_role(Families& to, const cluster::NodeStatus& node) {
   to.gauge("trusted", "1 if it has caught up since it started.", node.trusted);
   to.gauge("unprotected", "1 if it knows that a failover would not work.",
            !node.unprotected.empty());
+  if (!node.partner.empty()) {
+    to.gauge("standby", "1 if its cluster is the standby of another.", node.is_standby);
+    to.gauge("partner_heard", "1 if the other region's etcd answers it.", node.hears_partner);
+    to.gauge("standby_lag_bytes", "On a primary, saved log that no node of its standby has.",
+             node.standby_lag_bytes);
+  }
   to.gauge("epoch", "Rises with every start of a primary.", raw(node.epoch));
 }
 

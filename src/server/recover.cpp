@@ -9,6 +9,7 @@
 
 #include "cluster/folder.h"
 #include "cluster/protocol/quorum.h"
+#include "cluster/protocol/region.h"
 #include "cluster/protocol/unproven_starts.h"
 #include "cluster/recovery/known_past.h"
 #include "server/admin.h"
@@ -37,6 +38,20 @@ const KnownPast* find(const std::vector<KnownPast>& nodes, const std::string& na
   return found == nodes.end() ? nullptr : &*found;
 }
 
+// Of two that have the same turn, a standby has seen more.
+cluster::Region latest_region(cluster::Region region, const std::vector<KnownPast>& nodes) {
+  const auto age = [](const cluster::Region& of) {
+    return std::tuple(of.turn, of.part == cluster::Part::kStandby, !of.partner.name.empty(),
+                      of.part == cluster::Part::kInCharge, of.is_leased);
+  };
+  for (const KnownPast& node : nodes) {
+    region = age(node.record.region) > age(region) ? node.record.region : region;
+  }
+  return region;
+}
+
+}  // namespace
+
 // ---- Making the record again ----
 
 // A node that is down may have known later epochs. The step is random, since it may also have known
@@ -44,7 +59,7 @@ const KnownPast* find(const std::vector<KnownPast>& nodes, const std::string& na
 // on from the calendar's.
 cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<KnownPast>& nodes,
                              const Names& voters) {
-  Epoch last = last_used(in_etcd);
+  Epoch last = std::max(last_used(in_etcd), in_etcd.region.partners_epoch);
   std::uint64_t lead = in_etcd.id_lead;
   TxnId mark = in_etcd.id_mark;
   ClusterVersion version = in_etcd.version;
@@ -65,15 +80,20 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
   const txn::WallTime now = txn::WallTime::clock::now();
   const bool has_mark = version >= txn::kVersionOfIdMark;
   std::random_device random;
-  next.spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)};
+  next.spent =
+      Epoch{raw(last) + std::uniform_int_distribution(cluster::kFewestEpochsSkipped,
+                                                      cluster::kMostEpochsSkipped)(random)};
   next.id_lead = txn::lead_of_new_record(lead, last, txn::HasMark{has_mark}, now);
   next.id_mark = has_mark ? std::max(mark, txn::calendar_id(now)) : mark;
   // Then they may have opened on any log since the other nodes last heard from them.
   if (!a_voter_remembers && version >= cluster::kVersionOfUnprovenStarts) {
     add_unproven_start(next.unproven, {.epoch = next.spent});
   }
+  next.region = latest_region(in_etcd.region, nodes);
   return next;
 }
+
+namespace {
 
 // The least note says that the cluster has opened before, so that an empty disk counts as one. Log
 // that no voter can offer goes in too, since the new record ends the node that has it, and the
@@ -131,8 +151,11 @@ void recreate_record(const Config& config, const Names& voters, const cluster::R
   }
   require_last_voters(config, voters, nodes);
   hearing.name_those_down();
-  registry_of(config).recreate(id, record_after(in_etcd, nodes, voters), note_after(nodes, voters),
-                               in_etcd.revision);
+  cluster::Record record = record_after(in_etcd, nodes, voters);
+  if (record.region == cluster::Region{}) {
+    record.region = config.cluster->first_region();
+  }
+  registry_of(config).recreate(id, record, note_after(nodes, voters), in_etcd.revision);
 }
 
 // To say who the voters were is not to vouch for their disks.
@@ -172,6 +195,12 @@ class Recovery {
          hear()) {
       std::this_thread::sleep_for(kPollInterval);
     }
+  }
+
+  Names running_voters() const {
+    Names names(voters_.size());
+    std::ranges::transform(voters_, names.begin(), &KnownPast::name);
+    return names;
   }
 
   void require_enough(const Names& vouched) const {
@@ -433,13 +462,26 @@ std::string report_other_histories(const Config& config, std::string primary) {
 
 }  // namespace
 
+std::string open_from_running_voters(const Config& config, const RegistryContents& contents) {
+  Recovery recovery(config, contents);
+  const Names vouched = recovery.running_voters();
+  recovery.require_enough(vouched);
+  return report_other_histories(config, recovery.open(vouched));
+}
+
 std::string recover(const Config& config, const std::vector<std::string>& vouched) {
   const RegistryContents found = registry_of(config).read();
   const cluster::Record& record = found.state.record;
   if (record.revision == 0 || !found.objector.empty() ||
       std::ranges::any_of(query_cluster(config), &cluster::NodeStatus::record_went_back)) {
     recreate_record(config, vouched, record);
-    return report_other_histories(config, open_with_new_record(config));
+    return read_registry(config).state.record.region.part == cluster::Part::kInCharge
+               ? report_other_histories(config, open_with_new_record(config))
+               : "";
+  }
+  if (record.region.part != cluster::Part::kInCharge) {
+    throw refusal("this cluster is the standby of {}; see baton promote",
+                  record.region.partner.name);
   }
   const RegistryContents contents = read_registry(config);
   if (const auto primary = status_of_primary(config, contents); takes_writes(primary)) {

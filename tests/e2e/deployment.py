@@ -16,11 +16,12 @@ class Deployment:
         self.nodes = {}
         self.members = {}  # Of etcd.
 
-    def init(self, *numbers, prefix="127.0.0."):
+    def init(self, *numbers, prefix="127.0.0.", options=()):
         hosts = {f"db{number}": f"{prefix}{number}" for number in numbers}
         self.hosts.update(hosts)
         run([self.program, "init", "--dir", self.folder, f"--port={self.port}", "--memory=64MB",
-             f"--etcd-port={self.port + 3}", "--data-dir=data", *map("=".join, hosts.items())])
+             f"--etcd-port={self.port + 3}", "--data-dir=data", *options,
+             *map("=".join, hosts.items())])
 
     def spawn(self, name, command, env=None):
         with open(self.folder.parent / f"{name}.log", "a") as log:

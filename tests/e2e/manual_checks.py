@@ -42,7 +42,7 @@ def check_examples(page, root, cluster, folder):
     for kind, code, shown in examples(page):
         code = code.replace("/tmp/demo", str(cluster.folder))
         code = code.replace("/usr/share/doc/baton", str(root))
-        code = code.replace("--port 5600", f"--port {free_ports(2)}")
+        code = code.replace("--port 5600", f"--port {free_ports(3)}")
         ran = subprocess.run(PSQL if kind == "sql" else ["bash", "-eo", "pipefail", "-c", code],
                              input=code if kind == "sql" else "", stdout=subprocess.PIPE,
                              stderr=subprocess.STDOUT, text=True, cwd=folder, env=env, timeout=300)

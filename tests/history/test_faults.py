@@ -159,6 +159,18 @@ def test_promises_hold_through_partitions_and_power_cuts(build, tmp_path, seed, 
         assert counts[wanted] > 0, wanted
 
 
+@pytest.mark.long
+def test_promises_hold_while_two_regions_take_turns(build, tmp_path):
+    out = tmp_path / "history"
+    faults = "switch_regions,lose_root_of_standby,broken_switch,lose_region,switch_regions"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=15", "--once", "--regions",
+        "--stream", f"--faults={faults}", "--nodes=3", f"--port={free_ports(2 * ports_needed(3))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["scans", "streamed commits", "imports by name", "fresh views",
+                   *(f"fault {fault}" for fault in faults.split(","))]:
+        assert counts[wanted] > 0, wanted
+
+
 def test_a_running_cluster_can_be_recorded(cluster, tmp_path):
     hosts = ",".join(str(cluster.address(node)) for node in range(3))
     run("record", f"--hosts={hosts}", f"--out={tmp_path / 'history'}", "--seconds=5",

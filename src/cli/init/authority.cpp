@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/crypto.h"
+#include "cli/private_folder.h"
 #include "io/private_file.h"
 #include "runtime/socket.h"
 
@@ -161,6 +162,18 @@ bool is_ip_address(const std::string& host) {
   in6_addr number{};
   return inet_pton(AF_INET, host.c_str(), &number) == 1 ||
          inet_pton(AF_INET6, host.c_str(), &number) == 1;
+}
+
+void copy_authority(const fs::path& from, const fs::path& to) {
+  require_authority(from);
+  make_private_folder(to);
+  for (const std::string stem : {kRoot, kForNodes}) {
+    for (const std::string& file : {stem + ".crt", stem + ".key"}) {
+      if (fs::exists(from / file)) {
+        fs::copy_file(from / file, to / file, fs::copy_options::overwrite_existing);
+      }
+    }
+  }
 }
 
 void require_authority(const fs::path& folder) { read_authorities(folder); }

@@ -22,6 +22,9 @@ enum class Trusts : bool { kAuthority, kOnlyNodes };
 void issue_certificate(const std::filesystem::path& authority_folder, const std::string& host,
                        const std::filesystem::path& folder, Trusts trusts = Trusts::kAuthority);
 
+// Copies the authority, with its keys, into a folder that it makes if need be.
+void copy_authority(const std::filesystem::path& from, const std::filesystem::path& to);
+
 // Throws unless the folder has an authority that can sign.
 void require_authority(const std::filesystem::path& folder);
 

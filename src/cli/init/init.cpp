@@ -11,6 +11,7 @@
 #include "cli/client_env.h"
 #include "cli/init/authority.h"
 #include "cli/private_folder.h"
+#include "cli/up/cluster_folder.h"
 #include "cli/up/node_plan.h"
 #include "io/private_file.h"
 #include "pgwire/scram.h"
@@ -244,8 +245,16 @@ void init(const InitOptions& options) {
     throw std::runtime_error(
         fmt::format("{} is not empty, and was not made by `baton init`", options.folder.string()));
   }
-  const std::string password = make_secret();
-  const server::Config like = known ? *known : new_deployment(options, machines, password);
+  const bool is_standby = !known && !options.standby_of.empty();
+  const std::string password =
+      is_standby ? ClusterFolder(options.standby_of).read_password() : make_secret();
+  server::Config like = known ? *known : new_deployment(options, machines, password);
+  if (is_standby) {
+    require_authority(options.standby_of);
+    const std::optional<server::Config> source = any_known_node(options.standby_of);
+    make_standby(like, source.value_or(server::Config{}), options.standby_lease);
+    like.cluster->name += like.cluster->name == like.cluster->standby_of.name ? "-standby" : "";
+  }
   std::vector<server::Config> configs;
   for (const Machine& machine : machines) {
     if (known && !known->cluster && machine.name != known->name) {
@@ -254,6 +263,9 @@ void init(const InitOptions& options) {
     configs.push_back(config_of(machine, like, options.folder));
   }
   make_private_folder(options.folder);
+  if (is_standby) {
+    copy_authority(options.standby_of, options.folder);
+  }
   if (known) {
     require_authority(options.folder);
   } else {

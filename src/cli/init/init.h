@@ -27,6 +27,8 @@ struct InitOptions {
   std::uint16_t etcd_port = 2379;  // Its peers use the next one.
   std::optional<std::uint64_t> memory_bytes;
   std::filesystem::path data_dir = "/var/lib/baton";
+  std::filesystem::path standby_of;  // Another such folder, whose secrets and authority it shares.
+  std::string standby_lease;
 };
 
 // Run again in the same folder, it adds the nodes that are new and renews the certificates of those

@@ -114,6 +114,23 @@ server::Config first_node(const UpOptions& options, const std::string& password)
   return config;
 }
 
+void make_standby(server::Config& first, const server::Config& source, const std::string& lease) {
+  if (!first.cluster || !source.cluster) {
+    throw std::runtime_error(
+        "a standby and its source must both be clusters, of two nodes or more");
+  }
+  if (first.cluster->page_copies != 0 || source.cluster->page_copies != 0) {
+    throw std::runtime_error("a cluster with page servers can neither be a standby nor have one");
+  }
+  first.user = source.user;
+  first.database = source.database;
+  first.password_verifier = source.password_verifier;
+  first.history = source.history;
+  first.cluster->secret = source.cluster->secret;
+  first.cluster->standby_of = {source.cluster->name, source.cluster->etcd};
+  first.cluster->standby_lease = server::lease_of(lease);
+}
+
 std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
                                        const UpOptions& options) {
   const std::size_t replicas = count_replicas(nodes, options);

@@ -33,6 +33,7 @@ using namespace std::chrono_literals;
 
 constexpr timespec kPollInterval{.tv_sec = 0, .tv_nsec = 50'000'000};
 constexpr Duration kReminderInterval = 10s;
+constexpr const char* kEtcdKeys = "etcd-keys";
 
 // The lock lasts as long as this process.
 void lock_folder(const std::filesystem::path& folder) {
@@ -48,13 +49,21 @@ void lock_folder(const std::filesystem::path& folder) {
 // Keeps a port from being handed out by the kernel, though a server can still listen on it.
 class ReservedPort {
  public:
-  ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  // It takes any if the preferred one is zero or in use.
+  explicit ReservedPort(std::uint16_t preferred = 0)
+      : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     auto* generic = reinterpret_cast<sockaddr*>(&address);
     socklen_t size = sizeof(address);
-    const int on = 1;
-    if (bind(socket_, generic, size) != 0 || getsockname(socket_, generic, &size) != 0 ||
-        setsockopt(socket_, SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on)) != 0) {
+    const auto shares = [this](int on) {
+      return setsockopt(socket_, SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on)) == 0;
+    };
+    const auto takes = [&](std::uint16_t port) {
+      address.sin_port = htons(port);
+      return shares(port != 0 ? 1 : 0) && bind(socket_, generic, size) == 0;
+    };
+    if (!(takes(preferred) || takes(0)) || getsockname(socket_, generic, &size) != 0 ||
+        !shares(1)) {
       throw std::system_error(errno, std::generic_category(), "cannot find a free port for etcd");
     }
     port_ = ntohs(address.sin_port);
@@ -93,6 +102,13 @@ std::vector<cpu_set_t> place_beside_page_servers(std::span<const server::Config>
     }
   }
   return places;
+}
+
+// A partner finds the cluster there.
+std::uint16_t last_port_of_etcd(const server::Config& node) {
+  return node.cluster && !node.cluster->etcd.empty()
+             ? cluster::Endpoint::parse(node.cluster->etcd.front()).value().address.port
+             : 0;
 }
 
 class LocalCluster {
@@ -144,8 +160,9 @@ class LocalCluster {
     }
   }
 
-  // Returns the primary once every node answers SQL, or null if we are told to stop first.
-  // With `is_new`, the nodes are spared their wait for others that might have data.
+  // Returns the primary, or a standby's first node, once every node answers SQL, or null if we are
+  // told to stop first. With `is_new`, the nodes are spared their wait for others that might have
+  // data.
   const server::Config* wait_until_ready(bool is_new) {
     Deadline reminder = after(kReminderInterval);
     while (!asks_to_stop(sigtimedwait(&signals_, nullptr, &kPollInterval))) {
@@ -160,6 +177,9 @@ class LocalCluster {
       const auto primary = std::ranges::find(nodes, "primary", &cluster::NodeStatus::role);
       if (waiting == nodes.end() && primary != nodes.end()) {
         return &configs_[primary - nodes.begin()];
+      }
+      if (waiting == nodes.end() && nodes.front().is_standby) {
+        return &configs_.front();
       }
       if (waiting != nodes.end() && Clock::now() > reminder) {
         fmt::print(stderr, "waiting for {}: {}\n", waiting->name, waiting->detail);
@@ -195,7 +215,7 @@ class LocalCluster {
   // Every user of this machine can reach its ports, so it asks for the certificate that is
   // returned.
   runtime::TlsFiles start_etcd() {
-    const std::filesystem::path keys = folder_.path() / "etcd-keys";
+    const std::filesystem::path keys = folder_.path() / kEtcdKeys;
     make_private_folder(keys);
     issue_certificate(keys, "127.0.0.1", keys);
     runtime::TlsFiles tls{keys / kIssuedFiles.certificate, keys / kIssuedFiles.key,
@@ -222,7 +242,7 @@ class LocalCluster {
   const ClusterFolder folder_;
   std::vector<server::Config> configs_;
   sigset_t signals_{};
-  ReservedPort etcd_clients_;
+  ReservedPort etcd_clients_{last_port_of_etcd(configs_.front())};
   ReservedPort etcd_peers_;
   std::list<Child> children_;
 };
@@ -235,6 +255,31 @@ std::vector<server::Config> read_nodes(const ClusterFolder& folder) {
     node.data_dir = inside.empty() || *inside.begin() == ".." ? node.data_dir : inside;
   }
   return nodes;
+}
+
+// The two share their secrets and authorities.
+void pair_with_source(const UpOptions& options, const ClusterFolder& folder, bool is_new,
+                      std::vector<server::Config>& nodes) {
+  const ClusterFolder source(options.standby_of);
+  const server::Config like = source.read_configs().front();
+  if (!is_new) {
+    for (server::Config& node : nodes) {
+      if (!like.cluster || !node.cluster || node.cluster->standby_of.name != like.cluster->name) {
+        throw std::runtime_error(fmt::format("{} holds a cluster that was not made as its standby",
+                                             folder.path().string()));
+      }
+      node.cluster->standby_of.etcd = like.cluster->etcd;
+    }
+    return;
+  }
+  make_standby(nodes.front(), like, options.standby_lease);
+  copy_authority(source.path() / kEtcdKeys, folder.path() / kEtcdKeys);
+  if (like.tls) {
+    nodes.front().tls = kIssuedFiles;
+    copy_authority(source.path(), folder.path());
+  } else if (options.tls) {
+    throw std::runtime_error("a standby can have TLS only if its source has");
+  }
 }
 
 }  // namespace
@@ -259,9 +304,16 @@ void up(const UpOptions& options) {
       std::filesystem::remove(env, error);
     }
   };
-  const std::string password = reused ? folder.read_password() : make_secret();
-  const std::vector<server::Config> configs =
-      plan_nodes(reused ? read_nodes(folder) : std::vector{first_node(options, password)}, options);
+  const bool is_standby = !options.standby_of.empty();
+  const std::string password = reused       ? folder.read_password()
+                               : is_standby ? ClusterFolder(options.standby_of).read_password()
+                                            : make_secret();
+  std::vector<server::Config> configs =
+      reused ? read_nodes(folder) : std::vector{first_node(options, password)};
+  if (is_standby) {
+    pair_with_source(options, folder, !reused, configs);
+  }
+  configs = plan_nodes(std::move(configs), options);
   if (const auto& tls = configs.front().tls;
       tls && folder.path() / tls->key == folder.path() / kIssuedFiles.key) {
     issue_certificate(folder.path(), configs.front().host, folder.path());

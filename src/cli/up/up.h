@@ -25,6 +25,9 @@ struct UpOptions {
   std::optional<unsigned> replica_workers;
   std::string primary_cores;  // These two are not remembered.
   std::string replica_cores;
+  std::filesystem::path
+      standby_of;  // Another such folder. For a new cluster, or if that has moved.
+  std::string standby_lease;
 };
 
 // Returns after SIGINT, SIGTERM or SIGHUP, once everything that it started has ended.

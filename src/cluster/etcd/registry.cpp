@@ -130,8 +130,11 @@ RegistryContents EtcdRegistry::set_objector(const std::string& name, std::uint64
 RegistryContents EtcdRegistry::create() {
   const Names& voters = settings_.first_voters;
   return found(random_hex(16),
-               {.primary = voters.front(), .voters = voters, .version = kThisRelease.newest}, {},
-               {{"record", 0}, {"objector", 0}});
+               {.primary = voters.front(),
+                .voters = voters,
+                .version = kThisRelease.newest,
+                .region = settings_.first_region()},
+               {}, {{"record", 0}, {"objector", 0}});
 }
 
 RegistryContents EtcdRegistry::recreate(const std::string& cluster_id, const Record& record,

@@ -17,7 +17,8 @@ namespace baton::cluster {
 
 enum class Purpose : std::uint8_t {
   kBeacons,  // The caller's beacons follow.
-  kFollow,   // A primary's log::History follows, or a null, then replication/messages.h.
+  kFollow,   // A primary's log::History follows, or a null or a refusal, then
+             // replication/messages.h.
   kPages,    // The conversation of paging/messages.h.
   kSlot,     // One request of txn/slots.h follows, and gets one answer.
   kLog,      // The same, of log_calls.h.
@@ -38,6 +39,10 @@ enum class Purpose : std::uint8_t {
   kHotPages,    // Of roles/understudy.h. The same.
   kWarmUp,      // Of the same, with many answers.
   kFreshReads,  // The conversation of fresh_asker.h. Only nodes ask this.
+  // An operator's again, as in protocol/protocol.h.
+  kHandOver,
+  kReopen,
+  kForgetStandby,
 };
 
 struct Call {
@@ -54,6 +59,7 @@ struct Call {
   bool may_copy = false;     // In that fetch.
   ClusterVersion version{};  // The least after a switchover.
   bool stays = false;        // The caller vouches only until it hangs up.
+  Partner cluster{};         // The caller's own, if that is not the callee's.
 };
 
 // Proves the secret on a new connection and sends the call.

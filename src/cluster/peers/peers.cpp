@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "cluster/protocol/region.h"
 #include "runtime/resolver.h"
 
 namespace baton::cluster {
@@ -35,6 +36,40 @@ void Peers::learn(const Holders& holders) {
   for (const auto& [name, serial] : holders) {
     note_holder(name, serial);
   }
+}
+
+void Peers::set_partner(const std::string& partner) {
+  const ThreadLock lock(mutex_);
+  if (partner != partner_) {
+    partner_ = partner;
+    abroad_.clear();
+  }
+}
+
+void Peers::learn_abroad(const std::string& partner, const RegistryContents& contents) {
+  for (const auto& [name, member] : contents.members) {
+    runtime::resolve_ahead(member.host);
+  }
+  const ThreadLock lock(mutex_);
+  if (partner != partner_) {
+    return;
+  }
+  partners_generation_ = contents.state.record.generation;
+  if (contents.members.size() == contents.member_count) {
+    abroad_.clear();
+  }
+  for (auto [name, member] : contents.members) {
+    member.name = name_abroad(partner, name);
+    abroad_[member.name] = member;
+  }
+}
+
+std::string Peers::own_name_abroad() const { return name_abroad(cluster_.name, self_.name); }
+
+std::string Peers::name_here(const std::string& name, const std::string& speaker) const {
+  return !is_abroad(speaker) ? name
+         : is_abroad(name)   ? name_at_home(name)
+                             : name_abroad(cluster_of(speaker), name);
 }
 
 void Peers::admit(const Call& call, replication::Channel& channel,
@@ -78,7 +113,7 @@ bool Peers::note_holder(const std::string& name, Serial serial) {
 
 bool Peers::note_member(const Member& member) {
   const bool holds_name = note_holder(member.name, member.serial);
-  if (holds_name) {
+  if (holds_name && !is_abroad(member.name)) {
     members_[member.name] = member;
   }
   return holds_name;
@@ -91,6 +126,16 @@ Names Peers::other_members() {
     if (name != self_.name) {
       names.push_back(name);
     }
+  }
+  return names;
+}
+
+Names Peers::possible_followers() {
+  Names names = other_members();
+  const ThreadLock lock(mutex_);
+  std::ranges::copy(abroad_ | std::views::keys, std::back_inserter(names));
+  if (abroad_.empty() && !partner_.empty()) {
+    names.push_back(name_abroad(partner_, ""));
   }
   return names;
 }
@@ -121,7 +166,7 @@ void Peers::place(const Names& voters, Facts& facts) {
   };
   std::erase_if(facts.followers, [&](const auto& follower) REQUIRES_LOCK(mutex_) {
     const auto found = members_.find(follower.first);
-    return found != members_.end() && !found->second.may_vote();
+    return is_abroad(follower.first) || (found != members_.end() && !found->second.may_vote());
   });
   std::ranges::for_each(voters, note_zone);
   std::ranges::for_each(facts.followers | std::views::keys, note_zone);
@@ -129,8 +174,9 @@ void Peers::place(const Names& voters, Facts& facts) {
 
 Member Peers::find(const std::string& name) {
   const ThreadLock lock(mutex_);
-  const auto found = members_.find(name);
-  if (found == members_.end()) {
+  const std::map<std::string, Member>& known = is_abroad(name) ? abroad_ : members_;
+  const auto found = known.find(name);
+  if (found == known.end()) {
     throw runtime::NetworkError("it has never started");
   }
   return found->second;
@@ -138,19 +184,26 @@ Member Peers::find(const std::string& name) {
 
 replication::Channel Peers::connect(const Member& peer, bool is_patient) {
   return replication::Channel(runtime::Socket::connect(
-      {peer.host, peer.peer_port}, after(is_patient ? kSilenceLimit : kPeerConnectLimit),
+      {peer.host, peer.peer_port},
+      after(is_patient || is_abroad(peer.name) ? kSilenceLimit : kPeerConnectLimit),
       runtime::Congestion::kLossBased));
 }
 
 void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to,
                       Epoch epoch, bool votes) {
   ThreadLock lock(mutex_);
-  const Call call{.purpose = purpose,
-                  .to = to,
-                  .generation = generation_,
-                  .from = enrolled_self(),
-                  .epoch = epoch,
-                  .votes = votes};
+  Call call{.purpose = purpose,
+            .to = to,
+            .generation = generation_,
+            .from = enrolled_self(),
+            .epoch = epoch,
+            .votes = votes};
+  if (is_abroad(to)) {
+    call.generation = partners_generation_;
+    call.from.name = own_name_abroad();
+    call.votes = false;
+    call.cluster = cluster_;
+  }
   lock.unlock();
   place_call(channel, secret_, call, after(kSilenceLimit));
 }

@@ -18,8 +18,8 @@ namespace baton::cluster {
 // Invariant: once a process is known to hold a name, no earlier one of that name is heard.
 class Peers {
  public:
-  Peers(Member self, replication::Secret secret)
-      : self_(std::move(self)), secret_(std::move(secret)) {}
+  Peers(Member self, replication::Secret secret, Partner cluster = {})
+      : self_(std::move(self)), secret_(std::move(secret)), cluster_(std::move(cluster)) {}
 
   // Without its serial, which it gets from etcd.
   const Member& self() const { return self_; }
@@ -28,12 +28,21 @@ class Peers {
 
   void learn(const RegistryContents& contents);
   void learn(const Holders& holders);
+  // The other region, or none. Its nodes go by the names of protocol/region.h.
+  void set_partner(const std::string& partner);
+  void learn_abroad(const std::string& partner, const RegistryContents& contents);
+  // What the partner calls this node.
+  std::string own_name_abroad() const;
+  // What this node calls the one that the partner's `speaker` calls `name`.
+  std::string name_here(const std::string& name, const std::string& speaker) const;
   // Runs `converse`, unless the caller has lost its name, or is a node of another cluster, or of
   // this one before etcd lost it. If it loses its name meanwhile, the channel is shut down.
   void admit(const Call& call, replication::Channel& channel,
              const std::function<void()>& converse);
   bool holds_name(const Member& process);
   Names other_members();
+  // Those, and the partner's. While those are not known, one name stands for them all.
+  Names possible_followers();
   // Drops the followers that can never be voters, and adds the zones of the rest and of `voters`.
   void place(const Names& voters, Facts& facts);
   // Leaves out this node, and those that have never started.
@@ -61,10 +70,14 @@ class Peers {
 
   const Member self_;
   const replication::Secret secret_;
+  const Partner cluster_;
   std::atomic<Serial> serial_ = 0;
   ThreadMutex mutex_;
   std::string generation_ GUARDED_BY_LOCK(mutex_);
   std::map<std::string, Member> members_ GUARDED_BY_LOCK(mutex_);
+  std::string partner_ GUARDED_BY_LOCK(mutex_);
+  std::string partners_generation_ GUARDED_BY_LOCK(mutex_);
+  std::map<std::string, Member> abroad_ GUARDED_BY_LOCK(mutex_);
   Holders holders_ GUARDED_BY_LOCK(mutex_);
   std::list<Caller> callers_ GUARDED_BY_LOCK(mutex_);
   std::atomic<std::size_t> member_count_ = 0;

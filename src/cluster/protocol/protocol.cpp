@@ -85,8 +85,14 @@ void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
   if (shows_end_of(promise_.holder, beacon)) {
     promise_ = {};
   }
+  if (beacon.record.region.turn == record_.region.turn) {
+    guard_.on_beacon(beacon, now);
+  }
   if (tenure_) {
     tenure_->on_beacon(beacon, awake_);
+    if (beacon.record.epoch == record_.epoch) {
+      guard_.on_lease_returned(beacon);
+    }
   } else if (beacon.from == record_.primary && beacon.record.epoch == record_.epoch) {
     hear_primary(beacon, now);
   }
@@ -131,6 +137,41 @@ void Protocol::on_findings(const Findings& findings) {
     if (is_behind(known(), witness.record) && !is_behind(witness.record, known())) {
       remembered_ = witness.record;
     }
+  }
+}
+
+void Protocol::on_sighting(const std::string& cluster, const Record& record, Deadline asked) {
+  if (cluster == record_.region.partner.name) {
+    guard_.on_sighting(record, asked);
+  }
+}
+
+void Protocol::pair_with(const Partner& partner) {
+  const std::string& present = record_.region.partner.name;
+  if (!tenure_) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{} is not the primary", name_);
+  }
+  if (record_.version < kVersionOfRegions) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "a standby needs cluster version {}",
+                   raw(kVersionOfRegions));
+  }
+  if (!partner.name.empty() && !present.empty() && partner.name != present) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "it already has a standby, {}; see baton forget --standby", present);
+  }
+  guard_.pair_with(partner);
+}
+
+void Protocol::begin_handover(Names awaited) {
+  const auto is_of_standby = [this](const std::string& node) {
+    return is_abroad(node) && cluster_of(node) == record_.region.partner.name;
+  };
+  if (stance_ != Stance::kLeading || needs_damaged_log_ || awaited.empty() ||
+      !std::ranges::all_of(awaited, is_of_standby) ||
+      !tenure_->begin_handover(std::move(awaited), awake_)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "{} is not a working primary of that standby, or is busy with another change",
+                   name_);
   }
 }
 
@@ -217,6 +258,7 @@ void Protocol::adopt(const Record& record, const Holders& holders) {
 void Protocol::enter(const Record& record) {
   const bool same_epoch = record_.revision != 0 && record.epoch == record_.epoch;
   check_succession(record_, record);
+  guard_.on_record(record_, record);
   record_ = record;
   if (same_epoch) {
     primary_heard_ = awake_;  // We may have just become a voter.
@@ -233,7 +275,7 @@ void Protocol::enter(const Record& record) {
   tenure_.reset();
   stance_ = record.incarnation == incarnation_ ? Stance::kCandidate : Stance::kFollowing;
   primary_heard_ = awake_;
-  primary_lost_ = record.primary == name_ || record.epoch == Epoch{};
+  primary_lost_ = record.primary == name_ || record.incarnation == Incarnation{};
 }
 
 std::string Protocol::begin_switchover(const std::string& target, ClusterVersion version) {
@@ -376,13 +418,16 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   if (record_.version > facts.newest_version) {
     obstacle_ = "this node's release is too old for the cluster version";
   } else if (record_.revision != 0) {
+    guard_.step(record_, tenure_ && now < tenure_->lease(awake_), elapsed, now);
     decide_stance(facts, now);
     const Beacon own = describe(facts, now);
     if (tenure_) {
       proposal = tenure_->proposal();
-      orders.counted = tenure_->counted();
+      orders.counted = tenure_->is_sealed() ? Names{} : tenure_->counted();
+      orders.counts_until =
+          guard_.why_shut(record_, now).empty() ? guard_.lease(record_) : Deadline{};
       orders.fed = tenure_->fed();
-      orders.lease = tenure_->lease(awake_);
+      orders.lease = std::min(tenure_->lease(awake_), orders.counts_until);
       orders.allowance = tenure_->allowance();
       orders.voters_full = are_all_full(orders.counted);
       for (const auto& [voter, heard] : voters_) {
@@ -395,13 +440,16 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.ailing = stance_ == Stance::kAiling;
       orders.replace_damaged = may_replace_damaged(facts);
     } else if (stance_ == Stance::kLeaderless) {
-      proposal = nominate(own, facts.version);
+      obstacle_ = why_no_election(now);
+      proposal = obstacle_.empty() ? nominate(own, facts.version) : std::nullopt;
+    } else if (is_voter() && !is_behind(record_, remembered_)) {
+      proposal = guard_.following_partner(record_, now);
     }
     if (is_voter() && !facts.duty.lead && !facts.full) {
-      orders.keep_log_from = primarys_oldest_log_;
+      orders.keep_log_from = is_standby() ? facts.replayed : primarys_oldest_log_;
     }
     orders.duty = duty();
-    orders.serve = may_serve(facts);
+    orders.serve = may_serve(facts, now);
     const Duration interval = beacon_interval(facts, now);
     orders.beacon = beacon_if_due(own, interval, now);
     if (is_voter()) {
@@ -458,11 +506,26 @@ bool Protocol::hangs_alone() const {
   return awake_ - device_heard_ > kStallLimit && std::ranges::count_if(voters_, is_well) == 2;
 }
 
+// Until its first primary has opened, a region that was forced cannot show that its log is whole.
+std::string Protocol::why_no_election(Deadline now) const {
+  std::string why = guard_.why_shut(record_, now);
+  return why.empty() && record_.region.part == Part::kForced && vouched_.empty()
+             ? "a forced promotion has begun; finish it with baton promote --force"
+             : why;
+}
+
 void Protocol::decide_stance(const Facts& facts, Deadline now) {
+  if (is_standby() || guard_.is_superseded(record_)) {
+    tenure_.reset();
+    stance_ = Stance::kFollowing;
+    obstacle_ = is_standby() ? guard_.why_not_following(record_) : guard_.why_shut(record_, now);
+    return;
+  }
   if (stance_ == Stance::kCandidate) {
-    count_votes(describe(facts, now));
+    count_votes(describe(facts, now), now);
   }
   if (tenure_) {
+    tenure_->want(guard_.wanted(record_, facts.open, now));
     if (facts.open) {
       lapsed_ = facts.lapsed;
     }
@@ -478,7 +541,9 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     tenure_->step(facts, !last_request_failed_, awake_);
     const bool hangs = hangs_alone();
     stance_ = hangs || tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
-    if (hangs) {
+    if (std::string why = guard_.why_shut(record_, now); !why.empty()) {
+      obstacle_ = std::move(why);
+    } else if (hangs) {
       obstacle_ = "the primary's log or data device does not answer";
     } else if (stance_ == Stance::kAiling) {
       obstacle_ = "the primary cannot save commits on a synchronous replica";
@@ -491,7 +556,7 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
   }
 }
 
-void Protocol::count_votes(const Beacon& own) {
+void Protocol::count_votes(const Beacon& own, Deadline now) {
   std::vector<Vote> votes;
   const auto count = [&](const Beacon& beacon) {
     if (beacon.record.epoch == record_.epoch && beacon.fenced) {
@@ -508,9 +573,11 @@ void Protocol::count_votes(const Beacon& own) {
   if (missing && vouched != record_.vouched) {
     obstacle_ = *missing;  // Only another word from the operator can help.
   }
-  const bool someone_can_win = own.fenced && !missing;
+  const bool may_lead = own.fenced && why_no_election(now).empty() &&
+                        (record_.region.part != Part::kForced || !vouched.empty());
+  const bool someone_can_win = may_lead && !missing;
   std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });
-  if (own.fenced && !why_no_quorum(votes, record_, note_, vouched)) {
+  if (may_lead && !why_no_quorum(votes, record_, note_, vouched)) {
     check_victory(own, votes);
     tenure_.emplace(record_, awake_);
     led_ = record_.epoch;
@@ -580,38 +647,41 @@ std::optional<Record> Protocol::nominate(const Beacon& own, ClusterVersion versi
 
 Beacon Protocol::describe(const Facts& facts, Deadline now) const {
   const bool asks = tenure_ && tenure_->hears_voters(awake_);
-  return {.from = name_,
-          .incarnation = incarnation_,
-          .record = record_,
-          .note = note_,
-          .stance = stance_,
-          .fenced = facts.duty == duty() && awake_ >= abstain_until_ && holds_name(name_, serial_),
-          .trusted = facts.trusted,
-          .intact = facts.intact,
-          .promised = now < promise_.until || steady_ < promise_.until_steady,
-          .tip = facts.tip,
-          .replayed = facts.replayed,
-          .damaged = facts.damaged || facts.on_probation,
-          .full = facts.full,
-          .lapsed = lapsed_,
-          .lease_asked = asks ? now.time_since_epoch().count() : 0,
-          .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0,
-          .serial = serial_,
-          .holders = holders_,
-          .oldest_log = facts.oldest_log,
-          .unheard = unheard(),
-          .lacks_etcd = last_request_failed_,
-          .sync_time = sync_time_.value().count(),
-          .round_trip = round_trip_.value().count(),
-          .disk_traffic = facts.disk_traffic,
-          .room = facts.room,
-          .device_silence = (awake_ - device_heard_).count(),
-          .stopping = facts.stopping,
-          .cleared = !facts.on_probation,
-          .losses = losses_.value(),
-          .stopped = stopped_,
-          .kernel = facts.kernel,
-          .gave_up_for = gave_up_for_};
+  Beacon beacon{
+      .from = name_,
+      .incarnation = incarnation_,
+      .record = record_,
+      .note = note_,
+      .stance = stance_,
+      .fenced = facts.duty == duty() && awake_ >= abstain_until_ && holds_name(name_, serial_),
+      .trusted = facts.trusted,
+      .intact = facts.intact,
+      .promised = now < promise_.until || steady_ < promise_.until_steady,
+      .tip = facts.tip,
+      .replayed = facts.replayed,
+      .damaged = facts.damaged || facts.on_probation,
+      .full = facts.full,
+      .lapsed = lapsed_,
+      .lease_asked = asks ? now.time_since_epoch().count() : 0,
+      .lease_granted = promise_.holder.epoch == record_.epoch ? promise_.asked : 0,
+      .serial = serial_,
+      .holders = holders_,
+      .oldest_log = facts.oldest_log,
+      .unheard = unheard(),
+      .lacks_etcd = last_request_failed_,
+      .sync_time = sync_time_.value().count(),
+      .round_trip = round_trip_.value().count(),
+      .disk_traffic = facts.disk_traffic,
+      .room = facts.room,
+      .device_silence = (awake_ - device_heard_).count(),
+      .stopping = facts.stopping,
+      .cleared = !facts.on_probation,
+      .losses = losses_.value(),
+      .stopped = stopped_,
+      .kernel = facts.kernel,
+      .gave_up_for = gave_up_for_};
+  guard_.describe(record_, beacon, now);
+  return beacon;
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.
@@ -628,7 +698,7 @@ Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
 std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
     return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.damaged, b.promised,
-                      b.unheard.size(), b.lacks_etcd, b.stopping);
+                      b.unheard.size(), b.lacks_etcd, b.stopping, b.rival.turn, b.was_open);
   };
   // A quiet voter keeps time with its primary, so that a lease is returned while it is fresh.
   if (interval == kQuietBeaconInterval && !tenure_) {
@@ -676,18 +746,23 @@ std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> pr
 }
 
 Duty Protocol::duty() const {
+  if (is_standby()) {
+    return guard_.duty_of_standby(record_);
+  }
   return {.epoch = record_.epoch,
           .follow = record_.primary == name_ ? "" : record_.primary,
           .lead = tenure_.has_value()};
 }
 
-bool Protocol::may_serve(const Facts& facts) const {
+bool Protocol::may_serve(const Facts& facts, Deadline now) const {
   if (!tenure_) {
     const bool still_a_primary = led_ != Epoch{} && facts.duty.epoch <= led_;
     return facts.readable && !still_a_primary;
   }
   // Without a note, a cluster that had lost its disks could not be told from a new one.
-  const bool fit_for_writes = stance_ == Stance::kLeading && note_.epoch != Epoch{};
+  const bool fit_for_writes = stance_ == Stance::kLeading && note_.epoch != Epoch{} &&
+                              record_.region.part == Part::kInCharge &&
+                              guard_.why_shut(record_, now).empty();
   return facts.readable && (fit_for_writes || !facts.open);
 }
 

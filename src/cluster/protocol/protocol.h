@@ -14,6 +14,7 @@
 
 #include "cluster/protocol/inquiry.h"
 #include "cluster/protocol/quorum.h"
+#include "cluster/protocol/region.h"
 #include "cluster/protocol/tenure.h"
 #include "cluster/protocol/types.h"
 
@@ -45,6 +46,18 @@ class Protocol {
   // For a short while, an election needs no proof once these voters take part. The winner must
   // still have been told so when it counts its votes. No disks take the word back.
   void vouch(Names disks);
+
+  // That cluster's record, by a read of its etcd that began at `asked`.
+  void on_sighting(const std::string& cluster, const Record& record, Deadline asked);
+  // As in RegionGuard.
+  void reopen(Deadline now) { guard_.reopen(now); }
+  bool hears_partner() const { return guard_.hears_partner(last_step_); }
+  // On a primary: has the record name that standby, or with an empty one, none. Throws SqlError if
+  // it cannot.
+  void pair_with(const Partner& partner);
+  // On a primary: starts giving the standby its turn, which those of its nodes must be able to
+  // take. Throws SqlError if it cannot.
+  void begin_handover(Names awaited);
 
   // Call after every event, and after Orders::longest_pause.
   Orders step(const Facts& facts, Deadline now);
@@ -96,8 +109,10 @@ class Protocol {
   void measure(const Facts& facts);
   bool should_hand_over_for_health() const;
   bool hangs_alone() const;
+  bool is_standby() const { return record_.region.part == Part::kStandby; }
+  std::string why_no_election(Deadline now) const;
   void decide_stance(const Facts& facts, Deadline now);
-  void count_votes(const Beacon& own);
+  void count_votes(const Beacon& own, Deadline now);
   std::optional<Record> nominate(const Beacon& own, ClusterVersion version);
   Beacon describe(const Facts& facts, Deadline now) const;
   Duration beacon_interval(const Facts& facts, Deadline now) const;
@@ -105,7 +120,7 @@ class Protocol {
   std::optional<RegistryRequest> request_if_due(std::optional<Record> proposal, const Facts& facts,
                                                 Deadline now);
   Duty duty() const;
-  bool may_serve(const Facts& facts) const;
+  bool may_serve(const Facts& facts, Deadline now) const;
 
   std::string name_;
   Incarnation incarnation_;
@@ -135,6 +150,7 @@ class Protocol {
   Inquiry inquiry_;
   Tip witnessed_;  // The furthest saved log on a member that is not a voter.
 
+  RegionGuard guard_;
   std::optional<Tenure> tenure_;
   bool needs_damaged_log_ = false;        // As of the last step.
   Zones zones_;                           // The same.

@@ -41,6 +41,10 @@ void check_orders(const std::string& name, const Record& record, const Facts& fa
               contains(next.voters, voter),
           "rule 4: a commit may be saved on a node that etcd does not name");
   }
+  CHECK(!orders.duty.lead || record.region.part != Part::kStandby, "a standby has a primary");
+  CHECK(!orders.duty.lead || next.region.part != Part::kStandby || orders.counted.empty(),
+        "a primary saves commits while it hands over");
+  CHECK(next.region.turn >= record.region.turn, "a record lowers the region's turn");
   CHECK(next.id_lead >= record.id_lead, "a record lowers the lead of transaction IDs");
   CHECK(next.id_mark >= record.id_mark, "a record lowers the mark of transaction IDs");
   CHECK(next.version >= record.version, "a record lowers the cluster version");

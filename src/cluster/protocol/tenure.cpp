@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/protocol/region.h"
 #include "cluster/protocol/zones.h"
 
 namespace baton::cluster {
@@ -34,6 +35,7 @@ Tenure::Tenure(Record record, Duration awake)
 void Tenure::on_record(Record record) {
   record_ = std::move(record);
   change_.reset();
+  handover_.reset();
   proposal_.reset();
   progress_.clear();
 }
@@ -62,7 +64,7 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
 // must skip transaction IDs, so until one has, the next record still shows that.
 bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation, Duration awake,
                               ClusterVersion version, bool keeps_lead) {
-  if (change_) {
+  if (change_ || handover_ || record_.region.part != Part::kInCharge) {
     return false;
   }
   Names others = counted();
@@ -78,9 +80,38 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
                         .id_lead = record_.id_lead,
                         .version = std::max(record_.version, version),
                         .unproven = record_.unproven,
-                        .id_mark = record_.id_mark},
+                        .id_mark = record_.id_mark,
+                        .region = record_.region},
              .began = awake};
   return true;
+}
+
+bool Tenure::begin_handover(Names awaited, Duration awake) {
+  if (change_ || handover_ || !has_opened_ || record_.region.part != Part::kInCharge) {
+    return false;
+  }
+  handover_ = {.awaited = std::move(awaited), .began = awake};
+  return true;
+}
+
+// The last step's orders were sealed, so no acknowledgement has been counted since these facts.
+void Tenure::advance_handover(const Facts& facts, Duration awake) {
+  proposal_.reset();
+  Handover& handover = *handover_;
+  if (!handover.sent && awake - handover.began > kSwitchoverLimit) {
+    return handover_.reset();
+  }
+  if (handover.is_sealed && !handover.end) {
+    handover.end = facts.acknowledged;
+  }
+  handover.is_sealed |= awake - handover.began >= kShortestDrain;
+  const auto has_all = [&](const std::string& node) {
+    return facts.abroad.contains(node) && facts.abroad.at(node) >= *handover.end;
+  };
+  if (handover.sent || (handover.end && facts.saved >= *handover.end &&
+                        std::ranges::all_of(handover.awaited, has_all))) {
+    proposal_ = handed_over(record_, *handover.end);
+  }
 }
 
 bool Tenure::switching_over() const { return change_ && change_->record.epoch != record_.epoch; }
@@ -120,18 +151,21 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   }
   if (facts.duty.lead) {
     // The voter that is away may be the only one whose pages have all the log.
-    watch_voters(facts, etcd_answers && !facts.on_probation, awake);
+    watch_voters(facts, etcd_answers && !facts.on_probation && !handover_, awake);
   }
-  if (facts.open && etcd_answers && !change_) {
+  if (facts.open && etcd_answers && !change_ && !handover_) {
     spread_voters(facts, awake);
   } else {
     crowded_since_.reset();
   }
   if (change_) {
     advance_change(facts, awake);
+  } else if (handover_) {
+    advance_handover(facts, awake);
   } else if (facts.id_lead > record_.id_lead || facts.id_mark > record_.id_mark ||
-             facts.version > record_.version) {
+             facts.version > record_.version || wanted_region_ != record_.region) {
     proposal_ = record_;
+    proposal_->region = wanted_region_;
     proposal_->id_lead = std::max(record_.id_lead, facts.id_lead);
     proposal_->id_mark = std::max(record_.id_mark, facts.id_mark);
     // A record that an operator has made again starts at the first version.
@@ -144,6 +178,9 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
 void Tenure::on_proposal_sent() {
   if (change_) {
     change_->sent = true;
+  }
+  if (handover_) {
+    handover_->sent = true;
   }
 }
 
@@ -263,7 +300,8 @@ Names Tenure::fed() const {
 }
 
 Deadline Tenure::lease(Duration awake) const {
-  if ((switching_over() && awake - change_->began < kLongestDrain) || health_.holds_statements()) {
+  if ((switching_over() && awake - change_->began < kLongestDrain) || handover_ ||
+      health_.holds_statements()) {
     return {};
   }
   const Names voters = counted();

@@ -53,6 +53,14 @@ class Tenure {
   // Gives that switchover another target, or with none calls it off.
   void change_heir(const Beacon* other, Duration awake);
 
+  // Stops saving, and once those nodes of the standby have all that was saved, gives it the turn.
+  // Returns false if another change is under way.
+  bool begin_handover(Names awaited, Duration awake);
+  // Nobody's acknowledgements may be counted.
+  bool is_sealed() const { return handover_ && handover_->is_sealed; }
+  // The next record should say this.
+  void want(Region region) { wanted_region_ = std::move(region); }
+
   // While etcd is away no replacement begins, and one that was never sent to it is called off. It
   // would leave a voter uncounted until etcd is back.
   void step(const Facts& facts, bool etcd_answers, Duration awake);
@@ -83,6 +91,13 @@ class Tenure {
     std::optional<Lsn> mark;  // Past anything that `leaving` was sent or counted for.
     bool sent = false;        // It, or an earlier choice for the same place.
   };
+  struct Handover {
+    Names awaited;
+    Duration began;
+    bool is_sealed = false;
+    std::optional<Lsn> end;  // Of all that can be saved.
+    bool sent = false;       // From then on only a later record ends it.
+  };
   struct Progress {
     Lsn target{};
     Duration since;
@@ -96,8 +111,10 @@ class Tenure {
                                     Duration awake) const;
   void begin_replacement(const std::string& leaving, const Facts& facts, Duration awake);
   void advance_change(const Facts& facts, Duration awake);
+  void advance_handover(const Facts& facts, Duration awake);
 
   Record record_;
+  Region wanted_region_ = record_.region;
   std::map<std::string, Deadline> grants_;
   Duration last_heard_;
   Duration last_granted_;
@@ -113,6 +130,7 @@ class Tenure {
   ReplayWatch replay_;
   Health health_;
   std::optional<Change> change_;
+  std::optional<Handover> handover_;
   std::optional<Record> proposal_;
 };
 

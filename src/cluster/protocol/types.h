@@ -59,6 +59,41 @@ struct UnprovenStart {
   bool operator==(const UnprovenStart&) const = default;
 };
 
+// The cluster in the other region.
+struct Partner {
+  std::string name;
+  Names etcd;
+
+  bool operator==(const Partner&) const = default;
+};
+
+enum class Part : std::uint8_t {
+  kInCharge,
+  kStandby,  // It holds no elections, and takes the partner's saved log.
+  kForced,   // It is being promoted without the partner. Only an operator's word elects anyone.
+};
+
+// A cluster's standing towards its partner (region.h).
+struct Region {
+  Part part = Part::kInCharge;
+  std::uint64_t turn = 0;      // Rises whenever the right to write moves.
+  Partner partner;             // It has no name if there is none.
+  Epoch partners_epoch{};      // On a standby: the last that it has heard of.
+  Tip handed;                  // On a standby that offers its turn: the end of all saved log.
+  std::uint64_t lease_ms = 0;  // A read that finds a standby grants its partner this long.
+  bool is_leased = false;      // The region in charge works only while it has such a grant.
+
+  bool operator==(const Region&) const = default;
+};
+
+// The latest in which the partner is known to have been in charge.
+struct Rival {
+  std::uint64_t turn = 0;
+  Epoch epoch{};
+
+  auto operator<=>(const Rival&) const = default;
+};
+
 // The cluster record in etcd. It changes only by compare-and-swap, so of two copies the one with
 // the higher revision is newer, whoever passed it on.
 struct Record {
@@ -76,6 +111,7 @@ struct Record {
   ClusterVersion version = kFirstClusterVersion;  // So does this.
   std::vector<UnprovenStart> unproven{};          // Oldest first (unproven_starts.h).
   TxnId id_mark{};  // Just above the transaction IDs, once they are on the calendar. It only rises.
+  Region region{};
 
   bool operator==(const Record&) const = default;
 };
@@ -175,6 +211,11 @@ struct Beacon {
   double stopped = 0;    // As in CpuUse.
   std::string kernel;    // The same for processes that share their cores.
   Sickness gave_up_for = Sickness::kNone;  // If it has lately handed over by itself.
+  // Only in a cluster that has a partner. They are RegionGuard's.
+  Rival rival;
+  bool is_in_office = false;
+  bool was_open = false;
+  Duration::rep region_lease_left = 0;
 };
 
 // What the node's log is used for.
@@ -182,7 +223,10 @@ struct Duty {
   Epoch epoch{};
   std::string follow;  // The primary to take log from. Empty for nobody.
   bool lead = false;
+  Epoch epoch_abroad{};  // On a standby: that primary's.
 
+  // Of the primary whose log it takes.
+  Epoch log_epoch() const { return epoch_abroad != Epoch{} ? epoch_abroad : epoch; }
   bool operator==(const Duty&) const = default;
 };
 
@@ -190,7 +234,8 @@ struct Duty {
 struct Facts {
   Duty duty;  // In effect: work for every earlier duty had ended before `tip` was read.
   Tip tip;
-  Lsn sent{};  // On a primary: the end of the log that its voters have been offered.
+  Lsn sent{};          // On a primary: the end of the log that its voters have been offered.
+  Lsn acknowledged{};  // On a primary: the most that a voter has been counted for.
   Lsn saved{};
   Lsn replayed{};
   Lsn oldest_log{};                // The first position that it keeps.
@@ -208,6 +253,7 @@ struct Facts {
   bool connected = false;  // It follows, and hears from the primary.
   bool open = false;       // It leads, its epoch's first record is saved, and it takes writes.
   std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.
+  std::map<std::string, Lsn> abroad;     // The same of the standby's nodes, through any relay.
   Names lapsed;                          // On a primary: replicas whose leases have run out.
   std::uint64_t id_lead = 0;             // On a primary: what it wants the record to have.
   TxnId id_mark{};                       // The same.
@@ -245,6 +291,7 @@ struct Orders {
   bool voters_full = false;            // No voter that could save a commit has room for it.
   std::vector<pages::PeerRoom> rooms;  // Of those voters.
   Deadline lease{};                    // A primary answers no read after this.
+  Deadline counts_until = kNever;      // Nor does a later acknowledgement save anything.
   std::optional<Lsn> allowance;        // Writers wait while the log is longer than this.
   // A voter keeps as much log as its primary does, for replicas that are away when it takes over.
   std::optional<Lsn> keep_log_from;

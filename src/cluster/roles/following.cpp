@@ -102,7 +102,7 @@ void Following::keep_up_with_lenders(const Duty& duty, Deadline until) try {
       const TxnId spared =
           pages_.has_loan_beyond(saved) ? kSparesNobody : oldest_pin(*keeper_.store());
       call(duty, *donor, Purpose::kRescue, [&](Channel& channel) {
-        extend_saved_log(log, std::bind_front(goes_too_far, duty.epoch, spared),
+        extend_saved_log(log, std::bind_front(goes_too_far, duty.log_epoch(), spared),
                          after(kSilenceLimit), channel);
       });
       next_loan_by = log.saved() > saved ? after(kLongestRetry) : Deadline{};
@@ -201,6 +201,9 @@ DataFacts Following::meet_primary(const Duty& duty, const nlohmann::json& histor
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
   }
+  if (history.is_string()) {
+    throw runtime::NetworkError(history.get<std::string>());
+  }
   if (folder_.misfit()) {
     throw runtime::NetworkError("its pages may be the ones that lack log");
   }
@@ -208,7 +211,7 @@ DataFacts Following::meet_primary(const Duty& duty, const nlohmann::json& histor
   DataFacts facts{.own = tell_past(), .other = history};
   // A folder that does not open may no longer have the log that differed.
   facts.comparison.differs =
-      differs_in_ == duty.epoch || (facts.own.is_shut() && folder_.stranded());
+      differs_in_ == duty.log_epoch() || (facts.own.is_shut() && folder_.stranded());
   return facts;
 }
 
@@ -244,7 +247,7 @@ Answer Following::ask_primary(const Duty& duty, Channel& channel, DataFacts& fac
   }
   return place;
 } catch (const replication::OtherHistory&) {
-  differs_in_ = duty.epoch;
+  differs_in_ = duty.log_epoch();
   throw;
 }
 
@@ -289,10 +292,11 @@ Duration Following::follow_once(const Duty& duty) {
     }
   });
   if (const replication::Peer& relay = place.relay; !relay.name.empty()) {
-    call(duty, {.name = relay.name, .host = relay.address.host, .peer_port = relay.address.port},
+    const std::string name = peers_.name_here(relay.name, duty.follow);
+    call(duty, {.name = name, .host = relay.address.host, .peer_port = relay.address.port},
          Purpose::kFollow, [&](Channel& channel) {
            greeting(channel);
-           take_log(channel, relay.name, request(channel, place), place, facts);
+           take_log(channel, name, request(channel, place), place, facts);
          });
   }
   return roughly(place.wait);
@@ -317,7 +321,7 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
       channel.shutdown();
     }
   });
-  peers_.introduce(channel, purpose, peer.name, duty.epoch, votes);
+  peers_.introduce(channel, purpose, peer.name, duty.log_epoch(), votes);
   converse(channel);
 }
 
@@ -354,7 +358,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
   }
   note_fate(Fate::kGiveWay);
   replication::Relay& relay = keeper_.relay();
-  spdlog::info("following {} in epoch {}", from, raw(role_state_.duty.epoch));
+  spdlog::info("following {} in epoch {}", from, raw(role_state_.duty.log_epoch()));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
     keeper_.forget_rescue();
     role_state_.update([&]() REQUIRES_ROLE_LOCK {

@@ -57,15 +57,16 @@ void Leading::lead(const Duty& duty) {
       std::min(keeper_.parted_at(), unmet_parting(record, log.history(), log.version()));
   log.raise_version(record.version);
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past, parted_at);
-  Names expected = peers_.other_members();
+  Names expected = peers_.possible_followers();
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     lapsed_ = role_state_.orders->lapsed;
     std::erase_if(expected, [this](const std::string& name) { return contains(lapsed_, name); });
   });
   auto feed = std::make_shared<replication::Feed>(*keeper_.store(), expected);
-  feed->set_members(peers_.other_members());
+  feed->set_members(peers_.possible_followers());
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     feed->set_replacing_damaged(role_state_.orders->replace_damaged);
+    feed->count_until(role_state_.orders->counts_until);
     feed->set_voters(role_state_.orders->counted, role_state_.orders->fed, role_state_.voters);
     keeper_.set_feed(feed);
     keeper_.store()->order().set_noted(record_.id_lead, mark_of(record_));
@@ -108,7 +109,7 @@ void Leading::lead(const Duty& duty) {
     if (const Duration gap = now - std::exchange(last, now); gap > 3s) {
       feed->postpone_leases(gap, now);
     }
-    Names lapsed = peers_.other_members();
+    Names lapsed = peers_.possible_followers();
     feed->set_members(lapsed);
     feed->expire_leases(now);
     std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cluster/peers/log_calls.h"
 #include "cluster/peers/slot_calls.h"
+#include "cluster/protocol/region.h"
 #include "cluster/protocol/tenure.h"
 #include "log/file_format.h"
 #include "replication/backup.h"
@@ -170,8 +171,11 @@ void StoreKeeper::stop_relaying() {
 
 replication::Relay& StoreKeeper::relay() {
   if (!relay_) {
-    auto relay = std::make_shared<replication::Relay>(*store_, peers_.self().name,
-                                                      [this] { follower_->hurry(); });
+    const std::string name =
+        is_abroad(role_state_.duty.follow) ? peers_.own_name_abroad() : peers_.self().name;
+    follower_->set_name(name);
+    auto relay =
+        std::make_shared<replication::Relay>(*store_, name, [this] { follower_->hurry(); });
     role_state_.update([&]() REQUIRES_ROLE_LOCK { relay_ = std::move(relay); });
   }
   return *relay_;
@@ -217,6 +221,8 @@ void StoreKeeper::add_facts(Facts& facts) {
   }
   if (feed_) {
     facts.followers = feed_->followers();
+    facts.abroad = feed_->followers_abroad();
+    facts.acknowledged = feed_->acknowledged();
     peers_.place(role_state_.voters, facts);
   }
 }
@@ -263,6 +269,7 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   if (feed_) {
     // First, since a voter that a switchover stops counting looks as if it could be spared.
     feed_->set_replacing_damaged(orders.replace_damaged);
+    feed_->count_until(orders.counts_until);
     feed_->set_voters(orders.counted, orders.fed, voters);
     feed_->set_in_office(!orders.ailing);
     feed_->withhold_confirmations(orders.thought_lapsed);
@@ -309,6 +316,13 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   status.cleared = probation_.is_over() && store_;
   const std::string comparing = probation_.progress();
   status.mention(!comparing.empty(), comparing);
+  if (feed_ && !status.partner.empty()) {
+    Lsn arrived = store_->log().oldest();
+    for (const auto& [name, durable] : feed_->followers_abroad()) {
+      arrived = std::max(arrived, durable);
+    }
+    status.standby_lag_bytes = std::max(arrived, store_->log().saved()) - arrived;
+  }
   add_notes();
   txn::Store* store = store_.get();
   lock.unlock();
@@ -335,14 +349,16 @@ Door::Replicas StoreKeeper::replicas() {
 void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
   RoleLock lock(role_state_);
   const auto feed = role_state_.duty.epoch == epoch ? feed_ : nullptr;
-  const auto relay = role_state_.duty.epoch == epoch ? relay_ : nullptr;
+  const auto relay = role_state_.duty.log_epoch() == epoch ? relay_ : nullptr;
   lock.unlock();
+  const bool is_far = is_abroad(follower.name);
   const replication::Peer peer{.name = follower.name,
                                .address = {follower.host, follower.peer_port},
                                .whole = !follower.page_server && !follower.borrows,
-                               .may_vote = follower.may_vote(),
-                               .zone = follower.zone,
-                               .borrows = follower.borrows};
+                               .may_vote = follower.may_vote() && !is_far,
+                               .zone = is_far ? "/" + follower.zone : follower.zone,
+                               .borrows = follower.borrows,
+                               .is_abroad = is_far};
   if (feed) {
     feed->serve(peer, channel);
   } else if (relay) {

@@ -12,15 +12,6 @@ namespace {
 
 Lsn position(std::size_t records) { return log::kLogStart + records; }
 
-log::History history_of(const Records& records) {
-  log::History history{.end = position(records.size())};
-  for (auto first = records.begin(); first != records.end();
-       first = std::upper_bound(first, records.end(), *first)) {
-    history.epochs.push_back({*first, position(first - records.begin())});
-  }
-  return history;
-}
-
 // Two logs with the same epoch at one position are the same up to there.
 bool agree_through(const Records& one, const Records& other, std::size_t count) {
   return count == 0 ||
@@ -29,12 +20,25 @@ bool agree_through(const Records& one, const Records& other, std::size_t count) 
 
 }  // namespace
 
+log::History World::history_of(const Records& records) const {
+  log::History history{.end = position(records.size())};
+  for (auto first = records.begin(); first != records.end();
+       first = std::upper_bound(first, records.end(), *first)) {
+    history.epochs.push_back({*first, position(first - records.begin())});
+    if (stage_->losses.contains(*first)) {
+      history.losses.push_back(history.epochs.back());
+    }
+  }
+  return history;
+}
+
 Facts World::facts(const Machine& machine) const {
   const Process& process = *machine.process;
   Facts facts{
       .duty = process.duty,
       .tip = {machine.log.empty() ? Epoch{} : machine.log.back(), position(machine.log.size())},
       .sent = position(process.sent),
+      .acknowledged = position(bug == Bug::kHandOverAtSaved ? process.saved : process.acknowledged),
       .saved = position(process.saved),
       .replayed = position(process.replayed),
       .oldest_log = machine.oldest_log,
@@ -54,7 +58,7 @@ Facts World::facts(const Machine& machine) const {
       .newest_version = machine.newest_version};
   for (const auto& [name, stream] : process.streams) {
     if (stream.durable && (!stream.follower->borrows || bug == Bug::kLetBorrowersVote)) {
-      facts.followers[name] = position(*stream.durable);
+      (is_abroad(name) ? facts.abroad : facts.followers)[name] = position(*stream.durable);
     }
   }
   const bool is_busy = this->is_busy(machine);
@@ -104,7 +108,7 @@ void World::add_sickness(Machine& machine, Facts& facts) {
 }
 
 ClusterVersion World::version_of(const Records& log) const {
-  return log.empty() ? kFirstClusterVersion : versions_.at(log.back());
+  return log.empty() ? kFirstClusterVersion : stage_->versions.at(log.back());
 }
 
 Witness World::known_past_of(const Machine& machine) {
@@ -120,6 +124,9 @@ void World::check_voters() {
   };
   if (std::ranges::any_of(machines, knows_better)) {
     return;  // Those are not the voters.
+  }
+  if (etcd.record.region.part != Part::kInCharge || etcd.record.region.turn != turn_of_saved_) {
+    return;  // They have saved nothing in this turn.
   }
   int trusted_without_saved = 0;
   for (const std::string& name : etcd.record.voters) {
@@ -150,8 +157,9 @@ void World::do_duty(Machine& machine) {
   } else if (!process.duty.follow.empty() &&
              now - process.heard >
                  (process.catch_up_to ? kSilenceLimit : weather.longest_delay * 2)) {
-    const std::vector<Machine*> primaries = all_named(process.duty.follow);
-    connect(machine, *primaries[primaries.size() == 1 ? 0 : random() % primaries.size()]);
+    World& source = is_abroad(process.duty.follow) ? *partner : *this;
+    const std::vector<Machine*> primaries = source.all_named(name_at_home(process.duty.follow));
+    source.connect(machine, *primaries[primaries.size() == 1 ? 0 : random() % primaries.size()]);
   }
 }
 
@@ -166,12 +174,14 @@ void World::take_up_duty(Machine& machine) {
   process.session = 0;
   process.catch_up_to.reset();
   if (process.duty.lead) {
+    inherit_saved(machine);
     // A candidate that was overtaken while it slept may lead on an old log, but can save nothing.
-    const bool overtaken = !saved.empty() && saved.back() > process.duty.epoch;
+    const bool overtaken = (!saved.empty() && saved.back() > process.duty.epoch) ||
+                           (last_led_ > process.duty.epoch && turn_of_saved_ > 0);
     require(overtaken || agree_through(machine.log, saved, saved.size()), machine,
             "leads without all that was saved");
     machine.durable = machine.log.size();
-    versions_[process.duty.epoch] =
+    stage_->versions[process.duty.epoch] =
         std::max(version_of(machine.log), process.protocol.record().version);
     machine.log.push_back(process.duty.epoch);
     process.first_record = machine.log.size();
@@ -202,15 +212,21 @@ void World::lead(Machine& primary) {
 void World::advance_saved(Machine& primary) {
   Process& process = *primary.process;
   for (const auto& [name, stream] : process.streams) {
-    if (contains(process.orders.counted, name)) {
+    if (contains(process.orders.counted, name) && clock(primary) < process.orders.counts_until) {
       process.acknowledged = std::max(process.acknowledged, stream.durable.value_or(0));
     }
   }
   const std::size_t end = std::min(process.acknowledged, primary.durable);
   if (end >= process.first_record) {
     process.saved = end;
+    if (process.duty.epoch < last_forced_) {
+      return;
+    }
     require(agree_through(primary.log, saved, std::min(end, saved.size())), primary,
             "saves records in place of saved ones");
+    const Tip handed = etcd.record.region.handed;
+    require(handed.epoch != process.duty.epoch || position(end) <= handed.end, primary,
+            "saves more than it has handed over");
     if (end > saved.size()) {
       saved.insert(saved.end(), primary.log.begin() + std::ssize(saved), primary.log.begin() + end);
     }
@@ -222,33 +238,42 @@ void World::connect(Machine& follower, Machine& primary) {
   follower.process->catch_up_to.reset();
   follower.process->heard = now;
   send(follower, primary,
-       [this, &follower, &primary, session, epoch = follower.process->duty.epoch,
-        serial = follower.process->serial,
-        votes = contains(follower.process->protocol.record().voters, follower.name),
+       [this, &follower, &primary, session, epoch = follower.process->duty.log_epoch(),
+        serial = follower.process->serial, caller = name_of(follower),
+        votes = contains(follower.process->protocol.record().voters, name_of(follower)),
         history = history_of(follower.log)] {
          Process& leader = *primary.process;
-         if (!leader.duty.lead || leader.duty.epoch != epoch ||
-             !leader.admits(follower.name, serial) ||
+         if (!leader.duty.lead || leader.duty.epoch != epoch || !leader.admits(caller, serial) ||
              (votes && !contains(leader.protocol.record().voters, follower.name))) {
            return;
+         }
+         if (is_abroad(caller) && leader.protocol.record().region.partner.name.empty()) {
+           return leader.orders.duty.lead ? leader.protocol.pair_with({partner->name}) : void();
          }
          const std::size_t from =
              log::shared_prefix(history, history_of(primary.log)) - log::kLogStart;
          const std::size_t end =
              bug == Bug::kCatchUpOnlyToSaved ? leader.saved : primary.log.size();
-         leader.streams[follower.name] = {.follower = &follower,
-                                          .serial = serial,
-                                          .session = session,
-                                          .from = from,
-                                          .heard = now};
+         leader.streams[caller] = {.follower = &follower,
+                                   .serial = serial,
+                                   .session = session,
+                                   .from = from,
+                                   .heard = now};
          send(primary, follower,
               [this, &follower, session, from, end, other = history_of(primary.log)] {
                 Process& process = *follower.process;
                 if (process.session == session) {
-                  require(from >= process.saved, follower, "must cut log that it has replayed");
                   const KnownPast own{.history = history_of(follower.log),
                                       .saved = position(process.saved)};
-                  require(fate_of({.own = own, .other = other}).fate == Fate::kGiveWay, follower,
+                  const Fate fate = fate_of({.own = own, .other = other}).fate;
+                  if (fate == Fate::kSetAside) {
+                    follower.log.clear();
+                    process.session = follower.durable = process.saved = process.replayed = 0;
+                    process.trusted = process.intact = process.readable = false;
+                    return;
+                  }
+                  require(from >= process.saved, follower, "must cut log that it has replayed");
+                  require(fate == Fate::kGiveWay, follower,
                           "refuses a primary that has all that was saved");
                   follower.log.resize(from);
                   follower.durable = std::min(follower.durable, from);
@@ -261,11 +286,13 @@ void World::connect(Machine& follower, Machine& primary) {
 void World::send_batch(Machine& primary, Machine& follower, const Process::Stream& stream) {
   const Process& leader = *primary.process;
   const std::size_t from = std::max(stream.from, stream.durable.value_or(0));
-  const std::size_t limit = contains(leader.orders.fed, follower.name) ? leader.sent : leader.saved;
+  const std::size_t limit =
+      contains(leader.orders.fed, name_of(follower)) ? leader.sent : leader.saved;
   const std::size_t most = now < follower.slow_until ? 2 : chance(0.5) ? 5 : 100;
   const std::size_t end = std::clamp(limit, from, from + random() % most);
   send(primary, follower,
        [this, &primary, &follower, from, session = stream.session, saved_end = leader.saved,
+        epoch = leader.duty.epoch,
         records = Records(primary.log.begin() + from, primary.log.begin() + end)] {
          Process& process = *follower.process;
          if (process.session != session || !process.catch_up_to) {
@@ -275,8 +302,8 @@ void World::send_batch(Machine& primary, Machine& follower, const Process::Strea
          const std::size_t known = std::min(follower.log.size() - from, records.size());
          follower.log.insert(follower.log.end(), records.begin() + known, records.end());
          process.saved = std::max(process.saved, std::min(saved_end, follower.log.size()));
-         require(agree_through(follower.log, saved, process.saved), follower,
-                 "replays unsaved log");
+         require(epoch < last_forced_ || agree_through(follower.log, saved, process.saved),
+                 follower, "replays unsaved log");
          if (now >= follower.disk_hung_until) {
            acknowledge(follower, primary);
          }
@@ -294,7 +321,7 @@ void World::acknowledge(Machine& follower, Machine& primary) {
   send(follower, primary,
        [this, &follower, &primary, session = process.session, durable = follower.durable] {
          auto& streams = primary.process->streams;
-         if (auto found = streams.find(follower.name);
+         if (auto found = streams.find(name_of(follower));
              found != streams.end() && found->second.session == session) {
            found->second.durable = std::max(found->second.durable.value_or(0), durable);
            found->second.heard = now;

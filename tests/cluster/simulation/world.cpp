@@ -14,12 +14,19 @@ bool Process::admits(const std::string& name, Serial of_caller) {
   return of_caller == holders[name];
 }
 
-World::World(std::uint64_t seed, std::size_t count) : random(seed), machines(count) {
-  for (std::size_t i = 0; i < count; ++i) {
-    machines[i].name = machines[i].address = fmt::format("n{}", i);
+World::World(std::uint64_t seed, std::size_t count)
+    : stage_(std::make_shared<Stage>(Stage{std::mt19937_64(seed)})), machines(count) {
+  found("", {});
+}
+
+void World::found(const std::string& prefix, Region region) {
+  for (std::size_t i = 0; i < machines.size(); ++i) {
+    machines[i].name = fmt::format("n{}", i);
+    machines[i].address = prefix + machines[i].name;
     machines[i].clock_rate = std::uniform_real_distribution(0.95, 1.05)(random);
   }
-  etcd.record = {.revision = 1, .primary = "n0", .voters = {"n0", "n1", "n2"}};
+  etcd.record = {
+      .revision = 1, .primary = "n0", .voters = {"n0", "n1", "n2"}, .region = std::move(region)};
   for (Machine& machine : machines) {
     start(machine);
   }
@@ -27,8 +34,9 @@ World::World(std::uint64_t seed, std::size_t count) : random(seed), machines(cou
 
 void World::run_for(Duration duration) {
   const Duration end = now + duration;
-  while (violation.empty() && !events_.empty() && events_.begin()->first <= end) {
-    auto event = events_.extract(events_.begin());
+  auto& events = stage_->events;
+  while (violation.empty() && !events.empty() && events.begin()->first <= end) {
+    auto event = events.extract(events.begin());
     now = event.key();
     event.mapped()();
   }
@@ -146,12 +154,13 @@ Deadline World::clock(const Machine& machine) const {
 
 void World::require(bool holds, const Machine& machine, std::string_view promise) {
   if (!holds && violation.empty()) {
-    violation = fmt::format("at {} ms, {} {}", now / 1ms, machine.name, promise);
+    violation = fmt::format("at {} ms, {} {}", now / 1ms, machine.address, promise);
   }
 }
 
 void World::tick(Machine& machine) {
   do_duty(machine);
+  look_at_partner(machine);
   check_voters();
   step(machine);
   at(now + kBeaconInterval / 2 + up_to(kBeaconInterval / 2),
@@ -186,11 +195,17 @@ void World::step(Machine& machine) {
   std::ranges::for_each(machines, [this](Machine& reader) { check_reads(reader); });
 }
 
+bool World::is_writer(const Machine& machine) const {
+  const Process* process = machine.process.get();
+  return process && process->open() && process->orders.serve &&
+         clock(machine) < process->orders.lease;
+}
+
 void World::check_reads(Machine& reader) {
-  const Process* process = reader.process.get();
-  if (process && process->open() && process->orders.serve &&
-      clock(reader) < process->orders.lease) {
-    require(process->saved >= saved.size(), reader, "could answer a stale read as the primary");
+  if (is_writer(reader)) {
+    require(reader.process->saved >= saved.size(), reader,
+            "could answer a stale read as the primary");
+    check_partner(reader);
   }
 }
 
@@ -251,9 +266,9 @@ void World::call_etcd(Machine& machine, const RegistryRequest& request) {
     }
   };
   at(now + 500ms, [answer] { answer(std::nullopt); });
-  transmit(machine.address, "etcd",
+  transmit(machine.address, etcd_address,
            [this, &machine, request, answer, caller = machine.last_incarnation] {
-             transmit("etcd", machine.address,
+             transmit(etcd_address, machine.address,
                       [answer, state = transact(machine, caller, request)] { answer(state); });
            });
 }

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "cluster/protocol/protocol.h"
+#include "log/history.h"
 
 namespace baton::cluster::simulation {
 
@@ -56,6 +57,8 @@ struct Process {
   bool readable = false;
   bool stopping = false;
 
+  Duration next_look{};  // At the partner.
+  Deadline last_asked{};
   Duration cpu_measured{};
   std::map<std::string, Duration> late_beacons;  // By voter: when its answer comes.
 
@@ -65,6 +68,7 @@ struct Process {
   Duration heard{};
 
   // On a primary.
+  std::uint64_t turn_led = 0;
   std::size_t first_record = 0;
   std::size_t sent = 0;  // A batch is sent as its sync begins, so a hung sync is the last.
   std::size_t acknowledged = 0;
@@ -112,10 +116,39 @@ struct Machine {
   std::unique_ptr<Process> process;
 };
 
+// What two regions have in common.
+struct Stage {
+  std::mt19937_64 random;
+  Duration now{};
+  Weather weather;
+  std::set<std::pair<std::string, std::string>> cuts;  // From and to: an address, or an etcd's.
+  bool cuts_reject = false;  // As a firewall may, so that a live node's port seems closed.
+  std::string violation;     // The first broken promise. It stops the run.
+  std::multimap<Duration, std::function<void()>> events;
+  std::uint64_t serial = 0;
+  std::map<Epoch, ClusterVersion> versions;  // As each epoch's first record has it.
+  std::set<Epoch> losses;                    // Those that forced promotions began.
+  std::uint64_t fenced_from = 0;  // A region with a lower turn was forced out with no lease.
+};
+
 class World {
+  const std::shared_ptr<Stage> stage_;
+
  public:
   // The first three machines are the first voters.
   World(std::uint64_t seed, std::size_t machines);
+  // The standby of one that has yet to run. Running either runs both.
+  World(World& source, std::size_t machines, Duration lease);
+  World(const World&) = delete;
+  World& operator=(const World&) = delete;
+
+  // As `baton promote` would here, one step of it, which lands within `delay` if at all.
+  void step_towards_promotion(Duration delay);
+  void force_promotion();
+  // Both ways, etcd included.
+  void cut_off_from_partner();
+  // Whether any of its nodes would answer as a primary now.
+  bool has_writer() const;
 
   void run_for(Duration duration);
   // Returns how long it took for `done` to hold, or nothing after `longest`.
@@ -135,13 +168,18 @@ class World {
   bool chance(double probability) { return std::bernoulli_distribution(probability)(random); }
   Duration up_to(Duration longest) { return Duration(random() % (longest.count() + 1)); }
 
-  std::mt19937_64 random;
-  Duration now{};
+  std::mt19937_64& random = stage_->random;
+  Duration& now = stage_->now;
+  Weather& weather = stage_->weather;
+  std::set<std::pair<std::string, std::string>>& cuts = stage_->cuts;
+  bool& cuts_reject = stage_->cuts_reject;
+  std::string& violation = stage_->violation;
+
+  const std::string name = "first";
+  const std::string etcd_address = "etcd";
+  World* partner = nullptr;
   std::vector<Machine> machines;
   std::deque<Machine> replaced;
-  Weather weather;
-  std::set<std::pair<std::string, std::string>> cuts;  // From and to: an address, or "etcd".
-  bool cuts_reject = false;  // As a firewall may, so that a live node's port seems closed.
   RegistryState etcd;
   Zones zones;
   bool writing = true;
@@ -160,17 +198,18 @@ class World {
     kCatchUpOnlyToSaved,
     kKnowVotersByNameAlone,
     kBelieveAnyReceipt,
-    kLetBorrowersVote
+    kLetBorrowersVote,
+    kHandOverAtSaved,
+    kLeaseFromAnswer
   };
   Bug bug = Bug::kNone;
 
-  Records saved;          // Everything that any primary has reported saved.
-  std::string violation;  // The first broken promise. It stops the run.
+  Records saved;  // Everything that any primary has reported saved.
 
  private:
   using Action = std::function<void()>;
 
-  void at(Duration time, Action action) { events_.emplace(time, std::move(action)); }
+  void at(Duration time, Action action) { stage_->events.emplace(time, std::move(action)); }
   void transmit(const std::string& from, const std::string& to, Action arrive);
   void send(Machine& from, Machine& to, Action arrive);
   void when_awake(Machine& machine, Incarnation incarnation, Action action);
@@ -186,12 +225,23 @@ class World {
   RegistryState transact(Machine& machine, Incarnation caller, const RegistryRequest& request);
   void canvass(Machine& voter);
   void check_reads(Machine& reader);
+  bool is_writer(const Machine& machine) const;
+  void found(const std::string& prefix, Region region);
+
+  // Between regions, in regions.cpp.
+  void look_at_partner(Machine& machine);
+  void swap_later(const Record& last, const Record& next, std::optional<Tip> note, Duration delay);
+  void inherit_saved(const Machine& primary);
+  void check_partner(const Machine& writer);
+  // What this region's primary calls it.
+  std::string name_of(const Machine& follower) const;
 
   // The model of the role runner and of replication, in streams.cpp.
   Facts facts(const Machine& machine) const;
   void add_sickness(Machine& machine, Facts& facts);
   bool is_busy(const Machine& machine) const;
   ClusterVersion version_of(const Records& log) const;
+  log::History history_of(const Records& records) const;
   static Witness known_past_of(const Machine& machine);
   void check_voters();
   void do_duty(Machine& machine);
@@ -202,9 +252,10 @@ class World {
   void send_batch(Machine& primary, Machine& follower, const Process::Stream& stream);
   void acknowledge(Machine& follower, Machine& primary);
 
-  std::multimap<Duration, Action> events_;
-  std::uint64_t serial_ = 0;
-  std::map<Epoch, ClusterVersion> versions_;  // As each epoch's first record has it.
+  std::uint64_t& serial_ = stage_->serial;
+  std::uint64_t turn_of_saved_ = 0;
+  Epoch last_led_{};     // Only with a partner.
+  Epoch last_forced_{};  // What earlier epochs save is given up.
 };
 
 }  // namespace baton::cluster::simulation

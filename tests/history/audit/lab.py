@@ -19,6 +19,7 @@ from .network import Loopback
 from .records import Incident, Journal, Turn, Why
 
 ETCD = ["etcd0", "etcd1", "etcd2"]
+STANDBY = "far"
 PATIENCE_SECONDS = 120  # Only ends a run that is stuck.
 DIE_WITH_US = ["setpriv", "--pdeathsig=KILL"]
 LAST_LINES = 5
@@ -45,7 +46,11 @@ def ports_needed(nodes: int) -> int:
 class Lab:
     def __init__(self, program: Path, folder: Path, nodes: list[str], servers: list[str], port: int,
                  network: Loopback, disks: Folders, journal: Journal, page_copies: int,
-                 has_zones: bool = False, borrowers: Sequence[str] = ()):
+                 has_zones: bool = False, borrowers: Sequence[str] = (),
+                 source: "Lab | None" = None):
+        """With a `source`, it is that one's standby at first."""
+        self.name = STANDBY if source else "audit"
+        self.source = source
         self.program = program
         self.folder = folder
         self.network = network
@@ -60,22 +65,31 @@ class Lab:
                       for place, name in enumerate(ETCD + self.nodes) if has_zones}
         self.spare_port = port + 2 * len(self.ports)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
-        os.environ.update(PGUSER="baton", PGDATABASE="baton", PGPASSWORD=secrets.token_hex(16))
+        self.secret: str = source.secret if source else secrets.token_hex(32)
+        if not source:
+            os.environ.update(PGUSER="baton", PGDATABASE="baton", PGPASSWORD=secrets.token_hex(16))
         self.verifier = subprocess.check_output([program, "verifier"], text=True,
                                                 input=os.environ["PGPASSWORD"]).strip()
 
+    def host(self, name: str) -> str:
+        return STANDBY + name if self.source else name
+
+    def etcd_urls(self) -> list[str]:
+        return [f"http://{self.endpoint(member)}" for member in ETCD]
+
     def endpoint(self, name: str, for_peers: bool = False) -> str:
-        return f"{self.network.address(name)}:{self.ports[name] + for_peers}"
+        return f"{self.network.address(self.host(name))}:{self.ports[name] + for_peers}"
 
     def write_settings(self, sizes: dict[str, str], tls: bool) -> None:
-        cluster = {"name": "audit", "secret": secrets.token_hex(32), "first_voters": self.nodes[:3],
-                   "page_copies": self.page_copies,
-                   "etcd": [f"http://{self.endpoint(member)}" for member in ETCD]}
+        cluster = {"name": self.name, "secret": self.secret, "first_voters": self.nodes[:3],
+                   "page_copies": self.page_copies, "etcd": self.etcd_urls()}
+        if source := self.source:
+            cluster |= {"standby_of.name": source.name, "standby_of.etcd": source.etcd_urls()}
         security = self.make_certificate() if tls else "tls = false\n"
         for name in self.nodes:
             node = {"name": name,
                     **{key: str(path) for key, path in self.disks.places(name).items()},
-                    "host": self.network.address(name), "port": self.ports[name],
+                    "host": self.network.address(self.host(name)), "port": self.ports[name],
                     "peer_port": self.ports[name] + 1, "workers": 3,
                     "password_verifier": self.verifier, "page_server": name in self.servers,
                     **({"borrowing": True} if name in self.borrowers else {}),
@@ -118,15 +132,15 @@ class Lab:
                 f"--initial-cluster={members}"]
 
     def note(self, text: str) -> None:
-        with (self.folder / "faults.log").open("a") as log:
-            print(f"{time.strftime('%T')} {time.monotonic():.6f} {text}", file=log)
+        with ((self.source or self).folder / "faults.log").open("a") as log:
+            print(f"{time.strftime('%T')} {time.monotonic():.6f} {self.host('')} {text}", file=log)
 
     def start(self, *names: str) -> None:
         self.note(f"start {names}")
         for name in names:
             with (self.folder / f"{name}.log").open("a") as log:
                 self.running[name] = subprocess.Popen(
-                    [*DIE_WITH_US, *self.network.launcher(name), *self.command(name)],
+                    [*DIE_WITH_US, *self.network.launcher(self.host(name)), *self.command(name)],
                     stdout=log, stderr=log)
 
     def send(self, number: signal.Signals, *names: str) -> None:
@@ -243,7 +257,7 @@ class Lab:
 
     def record_turns(self) -> None:
         to_monotonic = time.monotonic() - time.time()
-        for node, name in enumerate(self.nodes):
+        for node, name in enumerate(self.nodes, len(self.source.nodes) if self.source else 0):
             for line in self.log_of(name).splitlines():
                 for why in (why for words, why in TURNS.items() if words in line):
                     at = datetime.fromisoformat(line.split()[0]).timestamp()
@@ -267,7 +281,7 @@ class Lab:
         self.end(*self.running)
         self.disks.close(keep_data)
         for data in [] if keep_data else list(self.folder.iterdir()):
-            if data.is_dir():
+            if data.is_dir() and data.name != STANDBY:
                 shutil.rmtree(data)
 
 

@@ -16,10 +16,11 @@ from .copies import Copier
 from .crowd import Crowd
 from .disks import Folders, LoopDisks
 from .faults import Nemesis
-from .lab import ETCD, Lab, node_names
+from .lab import ETCD, STANDBY, Lab, node_names, ports_needed
 from .network import Loopback, Namespaces
 from .past import HISTORY_SECONDS
 from .records import Fault, History, Journal
+from .regions import RegionNemesis
 
 ROOT = Path(__file__).resolve().parents[3]
 BREACHES_SHOWN = 5
@@ -69,6 +70,9 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
     local.add_argument("--partitions", action="store_true",
                        help="give each process a network namespace; needs root and nftables")
+    local.add_argument("--regions", action="store_true",
+                       help="add a standby cluster like the first, with as many ports again; only "
+                            "with --partitions, --stream, --postings and --history")
     local.add_argument("--zones", action="store_true", help="three, each with a member of etcd")
     local.add_argument("--disks", nargs="?", const="sole", choices=["sole", "data", "log"],
                        help="give each node a disk that can be made to fail, or one for its data "
@@ -106,10 +110,19 @@ def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
             yield name
 
 
+def standby_of(lab: Lab, options: argparse.Namespace) -> Lab:
+    if lab.servers or lab.borrowers or options.disks or options.copies or options.crowd:
+        raise SystemExit("--regions does not go with those options")
+    (folder := lab.folder / STANDBY).mkdir()
+    return Lab(lab.program, folder, lab.nodes, [], options.port + ports_needed(len(lab.nodes)),
+               lab.network, Folders(folder), lab.journal, 0, source=lab)
+
+
 def run_local(options: argparse.Namespace, journal: Journal) -> bool:
     nodes, folder = node_names(options.nodes + options.borrowers), options.out.absolute()
     servers = node_names(len(nodes) + options.page_servers)[len(nodes):]
-    network = Namespaces(nodes + servers + ETCD) if options.partitions else Loopback()
+    far = [STANDBY + name for name in nodes + ETCD if options.regions]
+    network = Namespaces(nodes + servers + ETCD + far) if options.partitions else Loopback()
     disks = LoopDisks(folder, nodes + servers, options.disks) if options.disks else Folders(folder)
     sizes = {"memory": options.memory}
     if options.history:
@@ -119,15 +132,19 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         journal.add(Fault("small_retention", 0, math.inf, may_end_snapshots=True))
     lab = Lab(options.baton.absolute(), folder, nodes, servers, options.port, network, disks,
               journal, options.page_copies, options.zones, nodes[options.nodes:])
-    lab.write_settings(sizes, options.tls)
-    load = load_for(options, [lab.endpoint(name) for name in nodes])
-    nemesis = Nemesis(lab, options.seed)
+    labs = [lab, standby_of(lab, options)] if options.regions else [lab]
+    for each in labs:
+        each.write_settings(sizes, options.tls)
+    load = load_for(options, [each.endpoint(name) for each in labs for name in nodes])
+    nemesis = (RegionNemesis(lab, labs[1], options.seed) if options.regions
+               else Nemesis(lab, options.seed))
     if unknown := [name for name in options.faults or []
                    if not fnmatch.filter(nemesis.faults, name)]:
         raise SystemExit(f"{sorted(unknown)} are not among the faults {list(nemesis.faults)}")
     kept = False
     try:
-        lab.start(*ETCD, *lab.nodes)
+        for each in labs:
+            each.start(*ETCD, *each.nodes)
         nemesis.wait_until_whole()
         recorder.prepare(load)
         copying = Copier(lab, load).running() if options.copies else contextlib.nullcontext()
@@ -135,14 +152,16 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         crowding = crowd.running() if options.crowd else contextlib.nullcontext()
         with recorder.recording(load), copying, crowding:
             stuck = not nemesis.survives(schedule(options, nemesis))
-        shut = [nodes.index(node["name"]) for node in lab.status()
-                if node["name"] in nodes and not node["serving"]]
+        statuses = [node for each in labs for node in each.status() if node["name"] in nodes]
+        shut = [number for number, node in enumerate(statuses) if not node["serving"]]
         recorder.record_finals(load, journal, gone=shut if stuck else [])
-        lab.record_turns()
+        for each in labs:
+            each.record_turns()
         is_crowd_content = stuck or not options.crowd or crowd.report()
         kept = report([options.out]) and is_crowd_content
     finally:
-        lab.close(keep_data=not kept)
+        for each in labs:
+            each.close(keep_data=not kept)
     return kept
 
 

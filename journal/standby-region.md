@@ -1,0 +1,63 @@
+# A standby region
+
+## Problem
+
+In a trial of 0.5.0, losing the main site took a backup of the distant replica, a new cluster with new secrets, and room for two copies. The old region then
+reopened by itself and took writes beside the new one, and there was no way back.
+
+## Who leads a standby
+
+An epoch is both an election term and a log record, so a standby cannot hold the usual elections while it follows.
+
+| Option | |
+|---|---|
+| Elect a head, by terms that are not log records | The head would have to keep leases, confirm imports and forward fresh reads, and a replica can be ahead of a new head. That is a second `Feed`, and a second kind of tip in every rule of the election. Not built |
+| Enrol its nodes in the source's etcd, as replicas that never vote | Every list of members would need a filter: shares of reports, dumps, `recover`, the inquiry. Not built |
+| **Its nodes take places in the source's relay tree, under other names** | One root takes the log, and standings, tickets and names already pass through relays. Its own etcd only says that it is a standby. Built |
+
+The price is that a standby's node that restarts during the source's outage answers nothing, as any replica does then. And a standby replaces no voter.
+
+## How the regions hear of each other
+
+The first sketch had a conversation between nodes, with addresses in the settings. But peer ports can change at every start, and a node's word that it is still
+a standby is only as good as its last look at its own etcd. **So each region reads the other's etcd.** One linearizable read finds the primary and its address, gives the superuser's
+password, shows a promotion, and is the lease. The forced promotion's swap is then also the durable end of the lease, with no further state.
+
+## The planned switch
+
+| Option | |
+|---|---|
+| A closing epoch, whose primary writes its first record and never opens | It has a plain final position. But the standby must find that primary and connect again, about ten round trips, and there is a third state to undo. Not built |
+| Stop the store's writers, cleanup and sequences, and take the appended end | Anything that appends later breaks it. Not built |
+| **Stop counting acknowledgements, and take the most that was counted** | Nothing else need stop, since an unsaved tail is cut as after any failover. One swap ends the region's turn. Built |
+
+The saved position would not do. An acknowledgement can be ahead of the primary's own sync, so saved log still grows after the last one. The simulation catches that within 30 seeds.
+
+Undoing needs the other region's etcd. The model shows why: a command that has read the offer may swap at any later time.
+
+## What the model and the simulation found
+
+`models/regions.pml` catches nine broken variants. A tenth was not caught, and so showed a wrong guess: a forced promotion took two turns, in case one was on offer. One is enough.
+
+The simulation runs two of its clusters on one clock. Its first runs found these:
+
+| Found | Fix |
+|---|---|
+| A region that had stood down, and was forced before it got any log, chose an epoch below the other's. The other's nodes then refused to give their commits up | A standby's record keeps the partner's last epoch |
+| The same, when it had handed over and heard nothing since | It skips twice as many epochs |
+| A clock that jumped forward cut the wait for the lease short, and both regions wrote. Three seeds of 600 | The wait counts only short steps, as a voter's promise does |
+
+One more came from writing its checks. A primary's swap could record the lease while the answer was lost, so the standby would believe in a lease that the primary did not obey. It now obeys from when it proposes.
+
+Four kinds of false alarm were the simulation's own. Three compared a deposed primary with the history of a later forced promotion, and one took a process's turn from a record that it had not yet acted on.
+
+## Staying shut
+
+A primary that merely did not serve would be taken for stalled, and be replaced every 5 s. In a few hours that would use up the thousand epochs that a forced promotion skips. So a shut region holds no election.
+A voter's own 15 s are renewed only by a working primary or by the partner. Its word to the others lasts half a second and is not passed on, or two voters would keep each other open for ever.
+
+## Not built
+
+- Page servers. A copy needs a node with every page, and each region would need a placement of its own.
+- Several standbys. Each pair would need its own turns, and a promotion would have to move the others.
+- One copy across the link when several nodes start empty together. The tree cannot see how a copy is going.

@@ -1,0 +1,84 @@
+#include "cluster/etcd/partner_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/etcd/roster.h"
+#include "runtime/thread.h"
+#include "txn/read_lease.h"
+
+namespace baton::cluster {
+
+Settings settings_of(const Partner& partner, Settings own) {
+  own.etcd = own.standby_of.name == partner.name ? own.standby_of.etcd : partner.etcd;
+  own.name = partner.name;
+  return own;
+}
+
+PartnerWatch::PartnerWatch(Settings own, OnSighting on_sighting)
+    : own_(std::move(own)), on_sighting_(std::move(on_sighting)) {}
+
+void PartnerWatch::watch(const Partner& partner, Duration pause, bool is_voter) {
+  const ThreadLock lock(mutex_);
+  is_voter_ = is_voter;
+  if (std::exchange(pause_, pause) > pause || partner != partner_) {
+    partner_ = partner;
+    changed_.notify_all();
+  }
+  if (!partner.name.empty() && !thread_.joinable()) {
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  }
+}
+
+void PartnerWatch::run(const std::stop_token& stop) {
+  runtime::describe_thread("partner watch");
+  ThreadLock lock(mutex_);
+  while (changed_.wait(lock, stop, [&]() REQUIRES_LOCK(mutex_) {
+    return !partner_.name.empty();
+  }) && !stop.stop_requested()) {
+    const Partner partner = partner_;
+    lock.unlock();
+    follow(partner, stop);
+    lock.lock();
+  }
+}
+
+void PartnerWatch::follow(const Partner& partner, const std::stop_token& stop) {
+  EtcdRegistry registry(settings_of(partner, own_));
+  registry.narrow("/");  // No node has that name.
+  Roster roster;
+  bool was_heard = true;
+  ThreadLock lock(mutex_);
+  while (partner_ == partner && !stop.stop_requested()) {
+    const bool is_voter = is_voter_;
+    lock.unlock();
+    const Deadline began = Clock::now();
+    try {
+      const Deadline asked = txn::ReadLease::now();
+      RegistryContents contents = registry.read();
+      if (roster.should_read(contents, is_voter, began)) {
+        roster.note_read(contents = registry.read_all_members());
+      }
+      if (contents.cluster_id.empty() || !contents.objector.empty()) {
+        roster = {};
+        throw RegistryError("its etcd has no record of it, or an old one");
+      }
+      on_sighting_(partner.name, contents, asked);
+      if (!std::exchange(was_heard, true)) {
+        spdlog::info("the etcd of {} answers", partner.name);
+      }
+    } catch (const RegistryError& error) {
+      if (std::exchange(was_heard, false)) {
+        spdlog::warn("cannot hear from {}: {}", partner.name, error.what());
+      }
+    }
+    lock.lock();
+    for (bool is_sooner = true; is_sooner && partner_ == partner && !stop.stop_requested();) {
+      const Duration pause = pause_;
+      is_sooner = changed_.wait_until(lock, stop, began + pause, [&]() REQUIRES_LOCK(mutex_) {
+        return partner_ != partner || pause_ < pause;
+      });
+    }
+  }
+}
+
+}  // namespace baton::cluster

@@ -1,0 +1,261 @@
+// `baton promote`, `baton reopen` and forgetting a standby, as admin.h describes them.
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cluster/etcd/partner_watch.h"
+#include "cluster/protocol/region.h"
+#include "cluster/protocol/tenure.h"
+#include "server/admin.h"
+#include "server/admin_calls.h"
+
+namespace baton::server {
+namespace {
+
+using cluster::NodeStatus;
+using cluster::Part;
+using cluster::Purpose;
+using cluster::Record;
+using cluster::RegistryContents;
+using namespace std::chrono_literals;
+
+constexpr Duration kBetweenLooks = 20ms;
+// The pause in writes includes the replay of this much.
+constexpr std::uint64_t kMostLagBytes = 16 << 20;
+
+const cluster::Partner& partner_in(const Config& config, const Record& record) {
+  if (record.region.partner.name.empty()) {
+    throw refusal("cluster \"{}\" is no standby, and has none", config.cluster->name);
+  }
+  return record.region.partner;
+}
+
+// It does nothing if another change came first.
+void swap(const Config& config, const Record& last, const Record& next,
+          std::optional<cluster::Tip> note = std::nullopt) {
+  registry_of(config).perform({.revision = last.revision, .record = next, .note = note},
+                              last.generation);
+}
+
+std::vector<NodeStatus> ask_all(const Config& config, const RegistryContents& contents) {
+  return cluster::ask_each(members_of(contents),
+                           [&](const cluster::Member& node) { return status_of(config, node); });
+}
+
+class PlannedSwitch {
+ public:
+  PlannedSwitch(const Config& config, const Record& own, Duration longest_warming)
+      : config_(config), abroad_(config), longest_warming_(longest_warming) {
+    abroad_.cluster = settings_of(partner_in(config, own), *config.cluster);
+    partners_.emplace(registry_of(abroad_));
+  }
+
+  // Each step follows from the two records alone, so it goes on from wherever another has stopped.
+  void take_turn() {
+    for (bool has_asked = false;;) {
+      const RegistryContents own = read_registry(config_);
+      const Record& record = own.state.record;
+      if (record.region.part == Part::kInCharge) {
+        return;
+      }
+      if (record.region.part == Part::kForced) {
+        throw refusal("a forced promotion has begun; finish it with baton promote --force");
+      }
+      const RegistryContents theirs = read_partner();
+      const Record& partners = theirs.state.record;
+      if (is_offered(partners, record)) {
+        swap(config_, record, taken(record, partners), partners.region.handed);
+      } else if (is_offered(record, partners)) {
+        swap(abroad_, partners, given_back(partners, record));
+      } else if (std::exchange(has_asked, true)) {
+        throw refusal("{} has called the switch off, and goes on; try again", name());
+      } else {
+        ask_to_hand_over(own, theirs);
+      }
+    }
+  }
+
+ private:
+  const std::string& name() const { return abroad_.cluster->name; }
+
+  RegistryContents read_partner() try {
+    RegistryContents contents = partners_->read();
+    if (contents.cluster_id.empty() || !contents.objector.empty()) {
+      throw cluster::RegistryError("its etcd has no record of it, or an old one");
+    }
+    if (contents.state.record.region.partner.name != config_.cluster->name) {
+      throw refusal("{} does not have this cluster as its standby", name());
+    }
+    return contents;
+  } catch (const cluster::RegistryError& error) {
+    throw refusal("cannot hear from {}: {}", name(), error.what())
+        .with_hint("Run this again once it answers. If it is lost, see baton promote --force.");
+  }
+
+  // The voters that could be elected at once, by the names that the partner knows them by.
+  cluster::Names await_ready_voters(const RegistryContents& own, const cluster::Member& primary) {
+    const cluster::Names& voters = own.state.record.voters;
+    for (const Deadline end = after(kOpeningLimit);; std::this_thread::sleep_for(kBetweenLooks)) {
+      const NodeStatus source = status_of(config_, primary);
+      cluster::Names ready;
+      for (const NodeStatus& node : ask_all(config_, own)) {
+        if (cluster::contains(voters, node.name) && node.trusted && node.serving && node.current &&
+            node.published + kMostLagBytes >= source.saved) {
+          ready.push_back(cluster::name_abroad(config_.cluster->name, node.name));
+        }
+      }
+      if (!takes_writes(source)) {
+        throw refusal("{} has no working primary", name())
+            .with_hint("Bring it back, or see baton promote --force.");
+      }
+      if (2 * ready.size() > voters.size()) {
+        return ready;
+      }
+      if (Clock::now() > end) {
+        throw refusal("two of {} must be running and have caught up; see baton status",
+                      fmt::join(voters, ", "));
+      }
+    }
+  }
+
+  // Returns once the partner has handed over, or surely has given up.
+  void ask_to_hand_over(const RegistryContents& own, const RegistryContents& theirs) {
+    const Record& partners = theirs.state.record;
+    if (partners.region.part != Part::kInCharge || !theirs.members.contains(partners.primary)) {
+      throw refusal("{} has no working primary", name());
+    }
+    // A voter that still had a log of its own could win the election with it.
+    if (partners.epoch <= own.state.record.epoch) {
+      throw refusal("this cluster's history may have parted from that of {}", name())
+          .with_hint("Make the standby anew, on empty folders.");
+    }
+    const cluster::Member& primary = theirs.members.at(partners.primary);
+    warm_up_heirs(config_, own, "", longest_warming_);
+    ask(config_, primary,
+        {.purpose = Purpose::kHandOver, .names = await_ready_voters(own, primary)});
+    for (const Deadline end = after(2 * cluster::kSwitchoverLimit);
+         read_partner().state.record.epoch == partners.epoch && Clock::now() < end;) {
+      std::this_thread::sleep_for(kBetweenLooks);
+    }
+  }
+
+  const Config& config_;
+  Config abroad_;
+  std::optional<cluster::EtcdRegistry> partners_;
+  const Duration longest_warming_;
+};
+
+// Returns once the running nodes take no more of the partner's log.
+std::vector<NodeStatus> await_nodes(const Config& config, const RegistryContents& contents) {
+  const auto is_late = [&](const NodeStatus& node) {
+    return node.role != "down" &&
+           (node.epoch < contents.state.record.epoch || !node.upstream.empty());
+  };
+  for (const Deadline end = after(5s);; std::this_thread::sleep_for(kBetweenLooks)) {
+    std::vector<NodeStatus> nodes = ask_all(config, contents);
+    if (std::ranges::none_of(nodes, is_late) || Clock::now() > end) {
+      return nodes;
+    }
+  }
+}
+
+std::string force(const Config& config) {
+  RegistryContents contents = read_registry(config);
+  const cluster::Region before = contents.state.record.region;
+  for (; contents.state.record.region.part == Part::kStandby; contents = read_registry(config)) {
+    const Record& record = contents.state.record;
+    const std::vector<cluster::KnownPast> nodes =
+        cluster::canvass(members_of(contents), contents.cluster_id, peer_secret(config));
+    const auto holds_commits = [&](const cluster::KnownPast& node) {
+      return node.opening || !node.history.has_only_epochs();
+    };
+    const auto votes = [&](const auto& node) {
+      return cluster::contains(record.voters, node.name);
+    };
+    if (std::ranges::count_if(nodes, votes) < 2 || std::ranges::none_of(nodes, holds_commits)) {
+      throw refusal("two of {} must be running, and some node must have the data",
+                    fmt::join(record.voters, ", "));
+    }
+    const Record remade = record_after(record, nodes, record.voters);
+    Record next = forced(record, remade.spent);
+    next.id_lead = std::max(record.id_lead, remade.id_lead);
+    next.id_mark = remade.id_mark;
+    swap(config, record, next);
+  }
+  const Deadline lease_end = after(wait_for_lease(before));
+  const std::string& partner = before.partner.name;
+  const std::int64_t last =
+      std::ranges::max(await_nodes(config, contents), {}, &NodeStatus::last_commit_time)
+          .last_commit_time;
+  fmt::print(
+      stderr, "commits that {} acknowledged after {} may be given up\n", partner,
+      absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", absl::FromUnixMicros(last), absl::UTCTimeZone()));
+  if (!before.is_leased) {
+    fmt::print(stderr,
+               "if {} is running but cut off, it goes on taking writes until it can reach this "
+               "cluster's etcd; keep clients from it\n",
+               partner);
+  }
+  if (before.lease_ms != 0) {
+    fmt::print(stderr, "waiting {:.1f} s for the lease of {} to run out\n",
+               std::chrono::duration<double>(wait_for_lease(before)).count(), partner);
+    std::this_thread::sleep_until(lease_end);
+  }
+  contents = read_registry(config);
+  const NodeStatus primary = status_of_primary(config, contents);
+  return primary.role == "primary" ? await_primary_after(config, Epoch{}, kOpeningLimit)
+                                   : open_from_running_voters(config, contents);
+}
+
+}  // namespace
+
+std::string promote(const Config& config, Force by_force, Duration longest_warming) {
+  const Record record = read_registry(config).state.record;
+  partner_in(config, record);
+  if (record.region.part != Part::kInCharge && by_force == Force::kYes) {
+    return force(config);
+  }
+  PlannedSwitch(config, record, longest_warming).take_turn();
+  return await_primary_after(config, Epoch{}, kOpeningLimit);
+}
+
+std::string reopen(const Config& config) {
+  const RegistryContents contents = read_registry(config);
+  const Record& record = contents.state.record;
+  const std::string& partner = partner_in(config, record).name;
+  if (record.region.part != Part::kInCharge) {
+    throw refusal("this cluster is the standby of {}; see baton promote", partner);
+  }
+  cluster::ask_each(members_of(contents), [&](const cluster::Member& node) {
+    if (cluster::contains(record.voters, node.name) && status_of(config, node).role != "down") {
+      ask(config, node, {.purpose = Purpose::kReopen});
+    }
+    return node.name;
+  });
+  return await_primary_after(config, Epoch{}, kOpeningLimit);
+}
+
+void forget_standby(const Config& config) {
+  const RegistryContents contents = read_registry(config);
+  const cluster::Region& region = contents.state.record.region;
+  const std::string partner = partner_in(config, contents.state.record).name;
+  const NodeStatus primary = status_of_primary(config, contents);
+  if (region.part != Part::kInCharge || !takes_writes(primary)) {
+    throw refusal("only a cluster that takes writes can forget its standby; see baton status");
+  }
+  if (primary.hears_partner) {
+    throw refusal("{} is running; stop it first, with its etcd", partner);
+  }
+  ask(config, contents.members.at(primary.name), {.purpose = Purpose::kForgetStandby});
+  for (const Deadline end = after(5s);
+       !read_registry(config).state.record.region.partner.name.empty();
+       std::this_thread::sleep_for(kBetweenLooks)) {
+    if (Clock::now() > end) {
+      throw refusal("the primary has not changed the record; try again");
+    }
+  }
+}
+
+}  // namespace baton::server
