@@ -30,7 +30,7 @@ To be gone by 2.5 s, which a p99 of the first minute needs, it must be under abo
 | **Polling and longer pauses** | 292 | 560 | 55,000 to 56,000 | 152 |
 
 A worker polled for 100 µs after its question. But a voter with one core does not poll, so the answer came just after the worker had gone to sleep.
-Now a named `Parse` keeps its worker awake for 2 ms. An allowance limits that to a hundredth of the time, with a second saved up, so an application that always prepares costs an idle node little.
+Now a named `Parse` keeps its worker awake for 2 ms. An allowance limits that to a hundredth of the time, with two seconds saved up, so an application that always prepares costs an idle node little.
 
 | Not done | Why |
 |---|---|

@@ -38,11 +38,15 @@ class Warmer::Pass {
         pool_(warmer.pool_),
         tally_(warmer.tally_),
         sweep_(sweep),
+        is_after_start_(warmer.is_reloading()),
         blocks_left_(sweep.share * static_cast<double>(frames_.capacity())) {}
 
-  // Whether a page of that kind would be taken.
+  // Whether a page of that kind would be taken. After a start the pool gets back all that it had:
+  // with an eighth missing, nearly every long scan would wait for the disk.
   bool has_room(bool is_hot) const {
-    return (is_hot && blocks_left_ > 0) || !frames_.is_nearly_full();
+    constexpr std::size_t kFreeShareDivisor = 32;
+    return (is_hot && blocks_left_ > 0) || !frames_.is_nearly_full() ||
+           (is_after_start_ && frames_.free_count() > frames_.capacity() / kFreeShareDivisor);
   }
 
   // Returns false if the sweep is to end.
@@ -91,7 +95,7 @@ class Warmer::Pass {
     const Deadline now = Clock::now();
     const bool commits_suffer = io::DiskBudget::of_this_node().strains_commits(now);
     Duration least = pace_.next_turn(absent_.size(), commits_suffer, now) - began;
-    if (!sweep_.is_hurried && frames_.is_nearly_full()) {
+    if (!sweep_.is_hurried && !is_after_start_ && frames_.is_nearly_full()) {
       least = std::max(least, kTimeToReplacePool / static_cast<Duration::rep>(frames_.capacity()) *
                                   static_cast<Duration::rep>(absent_.size()));
     }
@@ -109,6 +113,7 @@ class Warmer::Pass {
   BufferPool& pool_;
   Tally& tally_;
   const Sweep& sweep_;
+  const bool is_after_start_;
   const bool borrows_ = pool_.holdings().keeping() == Keeping::kNothing;
   double blocks_left_;
   io::RepairPace pace_{kLeastPagesWarmedInSecond, 16 * kLeastPagesWarmedInSecond, Clock::now()};

@@ -19,7 +19,7 @@ namespace baton::pgwire {
 class PollingAllowance {
  public:
   static constexpr Duration kEachTime = std::chrono::milliseconds(2);
-  static constexpr Duration kMostSaved = std::chrono::seconds(1);
+  static constexpr Duration kMostSaved = std::chrono::seconds(2);
   static constexpr int kOnePartIn = 100;
 
   // Gives the time to poll from now on, which may be zero. It replaces what is left of the last.

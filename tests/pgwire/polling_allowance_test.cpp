@@ -28,7 +28,7 @@ TEST(PollingAllowance, ClientsThatKeepPreparingGetAHundredthOfTheTime) {
   for (const Duration step : {Duration(100us), Duration(3ms), Duration(50ms)}) {
     PollingAllowance allowance;
     Deadline now{1h};
-    EXPECT_LE(time_polled(allowance, now, step, 100s), 2s);
+    EXPECT_LE(time_polled(allowance, now, step, 100s), 3s);
   }
 }
 
