@@ -35,5 +35,5 @@ Now a named `Parse` keeps its worker awake for 2 ms. An allowance limits that to
 | Not done | Why |
 |---|---|
 | A `Parse` that needs no confirmation | Its success says that the tables exist, so a deposed primary would answer stale |
-| Letting a `Parse` pass the queues | We guessed that the later ones wait behind payments. They do not: while pgbench waits it sends nothing, and the backlog is the same 2,390 round trips throughout |
+| Letting a `Parse` pass the queues | We guessed that the later ones wait milliseconds behind payments. But while pgbench waits it sends nothing, and by the backlog's growth they take about 250 µs, against 120 with no confirmation. It might save 60 ms |
 | Asking for the confirmation before parsing | It could hide at most the 20 µs |

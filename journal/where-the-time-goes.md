@@ -99,4 +99,43 @@ The full run misses three floors. Payments miss only in the first minute, which 
 We guess that it is still pgbench preparing its statements, and that the backlog drains slowly: without the first two seconds, that minute's slowest 1% is still 671 ms.
 What stands in the way of reports, and probably of the dump, is the replicas' CPU. They used 11.8 to 12.0 of their 12 cores in every run, while the page servers and the disk had room.
 Their CPU for each report, with replay and the dump counted in, rose from 0.43 ms in the first run to 0.70 in the last, and the slowest replica's mean report took twice the middle one's.
-Neither cause was measured. We guess that the rows which payments add and change make reports dearer, and that the slowest replicas are those that serve the dump.
+Neither cause was measured. We guessed that the rows which payments add make reports dearer, [which was right](cheaper-loans.md), and that the slowest replicas are those that serve the dump, which was not.
+
+## With borrowing replicas, cheaper loans and a quicker start
+
+`096a2997`, with workers' polling as `8e174213` has it. Nine of the replicas [only borrow](../docs/borrowing-replicas.md). One run of each, in this order, on an EPYC.
+Payments and sampled reports were checked, and were right. The books and the dump's rows were not. A profiler ran for 6 s of the first and the last.
+
+| Phase | Took | The limit | Half / 90% / the last | Cores: primary, replicas, page servers | Idle | Why the last were last |
+|---|---|---|---|---|---|---|
+| Loading `transfers` | 76 s | 170 s for both tables | Parts: 41 / 69 / 75 s | 6.7, 2.1, 3.8 | 12.6 | They began last |
+| Its index | 100 s | 25 s | One statement | 3.8, 0.5, 1.2 | 26.1 | |
+| Loading `accounts` | 231 s | | Parts: 121 / 217 / 231 s | 5.4, 1.8, 2.8 | 16.8 | They began last |
+
+| | Floor, or limit | 34 GB, 180 s | 24 GB, 80 s | 24 GB again, 40 s |
+|---|---|---|---|---|
+| Cores that the host took | | 0.8 | 3.1 | 1.7 |
+| Commits a second | 99% of 40,000 | 39,999 | 39,747 | 39,944 |
+| Typical, ms | About 1.2 at best | 4.0 | 237 | 7.7 |
+| The slowest 1% by minute, without the first 2 s | 25 | **926**, **721**, 21 | **2,887**, **1,202** | **1,590** |
+| The longest stall | | 325 | 461 | 749 |
+| Reports a second; their slowest 1%, ms | 20,000; 500 | 28,239; 233 | **14,523; 680** | **11,736; 1,085** |
+| Replicas' mean reports, half / 90% / last, ms | | 59 / 129 / 141 | 131 / 170 / 171 | 157 / 175 / 192 |
+| Lag, slowest 1%, ms | 50 | 14 | 20 | 12 |
+| Dump, MB/s | 500 | 537 | **373** | **386** |
+| The disk's load | 0.6; about 0.25 at best | 0.20 | 0.33 | 0.45 |
+| Primary: computing + kernel, of 8 cores | | 4.4 + 1.7 | 4.4 + 1.5 | 4.1 + 1.5 |
+| Waiting for a worker, the log, a lookup's loan | | 170, 106, 61 | 394, 241, 107 | 162, 138, 119 |
+| Replicas, of 12 | | 9.3 + 2.5 | 7.6 + 2.2 | 6.7 + 2.1 |
+| Waiting for admission, a worker, a scan's loan | | 886, 882, 56 | 1,090, 483, 541 | 1,223, 243, 747 |
+| Page servers, of 5 | | 2.2 + 1.0 | 2.6 + 1.5 | 2.8 + 1.7 |
+| Waiting for a core, a scan's turn, the disk | | 4, under 1, 2 | 18, 435, 44 | 22, 616, 88 |
+
+With 34 GB only the payments' tail is left. [The start's backlog](the-nights-start.md) was gone within the third second. But two more formed, in seconds 20 to 60 and 60 to 100,
+with no stall, while reports fell by a quarter too. We take those for the host, since the primary has about a third to spare on a quiet one and nothing when 3 cores are taken. The host's share was not kept by time, so that is not shown.
+In the other windows of 20 s the slowest 1% was 18 to 23 ms, which leaves little room.
+
+The last replicas are the two voters. Of a replica's time, statements take 20%, range summaries 11, recent activity 7, the dump 12, replay 13, sending and receiving 8, the log 6, loans' threads 6 and eviction 3.
+Of the primary's, executing takes 35%, look-ahead with its loans 20, sockets 13, the log's threads 12, binding 5 and loans' threads 4.
+
+With 24 GB both runs were mostly spent [putting the page servers' caches right](cheaper-loans.md#with-24-gb). In their last 10 to 40 s reports ran at 18,000 to 20,000.
