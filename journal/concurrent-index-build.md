@@ -75,3 +75,8 @@ snapshot does not see. So one scan now looks at stamps alone, and only those row
 On 1.1 million of the [ledger's](ledger.md) payments with 160 MB, one run each, the node's CPU for the whole build fell by about a fifth. Its reads did not fall, since the
 two scans had shared their leaves, and on a busy machine nor did its time. The build still syncs the log 1,536 times and uses one core, both for the writers' sake.
 Taking the changed keys from the version store would save the second pass altogether, but would lose to the scan under heavy writing. It was not built.
+
+## Lots that grow
+
+On the ledger's 3 million payments the build used 2.1 s of CPU and took 14 s on a busy disk, where by arithmetic it waited for about 3,000 syncs. Each lot now grows by a quarter while its
+wait is within half again of the least lot's, up to 1 MB, and shrinks otherwise. So a slow link should keep it near 48 kB, and a fast disk should not.

@@ -57,6 +57,25 @@ Such a delete can now fail for want of temporary space, of which it needs about 
 
 PostgreSQL took 0.5 s, since it leaves its indexes to a later vacuum. Matching that means queueing tombstones unread, which was not tried.
 
+A profile of 510,000 of 7 million entries then showed 5.6 s of the statement's own CPU: 3.8 for a million index entries, 1.4 for the rows and 0.3 for the scan. Leaves came about seven at a time, and were changed
+while packed, where each change searches those before it. Now 128 are read together, and one with many changes is unpacked first. With "many" at 16 that was 5.1 s, and 3.0 for the entries; it is now 8.
+What is left is a descent, a lock, a version and a log record for each entry, on one core. One record for a leaf's tombstones, or a fiber for each index, would be the next steps.
+
+Putting those rows back took 94 s, since each looked for its payment with a read of its own. A large insert now fetches its parents 64 at a time, and its own leaves as a delete does.
+That took 51 s with the same 1.3 reads a row, but both runs were on a busy machine.
+
+## Covering indexes
+
+`INCLUDE` columns were recorded and not stored.
+
+| Where they go | Verdict |
+|---|---|
+| In the key, after the row's | No. To erase an entry, its values would have to be encoded to the same bytes again, and a long one would be an error |
+| **In the value, of an index that is not unique** | Built. An entry whose values pass 2,000 bytes has none, and its row is read |
+| In a unique index's value too | Not built. That value is the row's key to a dozen callers, and a lookup of one row has little to gain |
+
+A concurrent build compared only entries' keys, and now compares their values too.
+
 ## Reports
 
 Twelve reports in shapes that had been slow ran on a million cached payments, beside PostgreSQL 18. Optional filters, pages cut after a window function and functions that give a
