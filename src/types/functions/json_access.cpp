@@ -57,13 +57,21 @@ Value follow(const Call& call, Value document, std::span<const Value> path) {
   });
 }
 
+void require_kind(Kind wanted, Kind found) {
+  if (found != wanted) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "expected a JSON {}, not {}",
+                   json::kind_name(wanted), json::kind_name(found));
+  }
+}
+
 Node parse_as(Kind kind, Text document) {
   Node root = json::parse(document);
-  if (root.kind != kind) {
-    throw SqlError(sqlstate::kInvalidParameterValue, "expected a JSON {}, not {}",
-                   json::kind_name(kind), json::kind_name(root.kind));
-  }
+  require_kind(kind, root.kind);
   return root;
+}
+
+void for_each_element(Text array, absl::FunctionRef<void(Node&)> visit) {
+  require_kind(Kind::kArray, json::parse_elements(array, visit));
 }
 
 template <bool kAsText>
@@ -103,9 +111,9 @@ void add_extractors(Registry& registry, TypeId type) {
   registry
       .set_function(named("array_elements"), {type}, result,
                     list_opener([](Row row, RowList& rows) {
-                      for (const Node& child : parse_as(Kind::kArray, row[0].as_bytes()).children) {
+                      for_each_element(row[0].as_bytes(), [&](const Node& child) {
                         rows.add(result_of<kAsText>(&child, row.call.arena()));
-                      }
+                      });
                     }))
       .with_columns({{"value", result}});
   registry
@@ -125,8 +133,11 @@ void add_descriptions(Registry& registry, TypeId type) {
     return json::kind_name(call.args[0].type.id == kJsonb ? Stored(document).kind()
                                                           : json::parse(document).kind);
   });
-  registry.function(prefix + "_array_length", {type}, kInt4,
-                    [](Text document) { return parse_as(Kind::kArray, document).children.size(); });
+  registry.function(prefix + "_array_length", {type}, kInt4, [](Text document) {
+    std::size_t count = 0;
+    for_each_element(document, [&](const Node&) { ++count; });
+    return count;
+  });
   registry.set_function(
       prefix + "_object_keys", {type}, kText, list_opener([](Row row, RowList& rows) {
         for (const Node& child : parse_as(Kind::kObject, row[0].as_bytes()).children) {

@@ -94,15 +94,15 @@ std::unique_ptr<RowSource> populate_set(const Call& call) {
   if (call.args[1][0].is_null()) {
     return nullptr;
   }
-  json::Node list = json::parse(call.args[1][0].as_bytes());
-  if (list.kind != json::Kind::kArray) {
-    throw SqlError(sqlstate::kInvalidParameterValue,
-                   "cannot populate a set of records from a JSON {}", json::kind_name(list.kind));
-  }
   auto rows = std::make_unique<RowList>();
-  for (Populator populator(call.context); json::Node & object : list.children) {
+  Populator populator(call.context);
+  const json::Kind kind = json::parse_elements(call.args[1][0].as_bytes(), [&](json::Node& object) {
     rows->add(fit_domain(populator.record(object, call.args[0].type.id, call.args[0][0]),
                          call.args[0].type, call.context));
+  });
+  if (kind != json::Kind::kArray) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "cannot populate a set of records from a JSON {}", json::kind_name(kind));
   }
   return rows;
 }

@@ -3,6 +3,8 @@
 // work on that text (stored.h). The others parse it into a tree.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -44,6 +46,9 @@ struct Node {
 // Throws 22P02 for bad syntax, 22P05 for a string that text cannot hold, and 54001 beyond
 // kMaxDepth.
 Node parse(std::string_view text);
+// The same, but an array's elements go to `visit` one by one and are not kept, so kMaxNodes holds
+// for each. Returns the document's kind.
+Kind parse_elements(std::string_view text, absl::FunctionRef<void(Node&)> visit);
 // Checks only the syntax, since functions can build json of any depth and size.
 void validate(std::string_view text);
 

@@ -3,6 +3,7 @@
 #include <rapidjson/reader.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "runtime/heap.h"
 #include "runtime/task.h"
@@ -44,7 +45,9 @@ struct Validator : rapidjson::BaseReaderHandler<rapidjson::UTF8<>, Validator> {
 // RapidJSON's handler, hence the method names. The stream is always just past the token.
 class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeBuilder> {
  public:
-  explicit TreeBuilder(std::string_view text) : text_(text), stream_(text.data(), text.size()) {}
+  using Visit = std::optional<absl::FunctionRef<void(Node&)>>;
+  explicit TreeBuilder(std::string_view text, Visit visit = std::nullopt)
+      : text_(text), stream_(text.data(), text.size()), visit_(visit) {}
 
   Node build() {
     open_.emplace_back();
@@ -83,7 +86,7 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
 
   Node start(Kind kind) {
     count_node(nodes_);
-    check_limits(0, nodes_);
+    check_limits(0, nodes_ - nodes_gone_);
     return {kind, text_.substr(text_.find_first_not_of(" \t\r\n,:", token_end_)),
             std::exchange(key_, {})};
   }
@@ -91,7 +94,12 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
   bool add(Node node) {
     token_end_ = stream_.Tell();
     node.source = {node.source.data(), text_.data() + token_end_};
-    open_.back().children.push_back(std::move(node));
+    if (visit_ && open_.size() == 2 && open_.back().kind == Kind::kArray) {
+      nodes_gone_ = nodes_;
+      (*visit_)(node);
+    } else {
+      open_.back().children.push_back(std::move(node));
+    }
     return true;
   }
 
@@ -110,10 +118,12 @@ class TreeBuilder : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, TreeB
 
   std::string_view text_;
   rapidjson::MemoryStream stream_;
+  const Visit visit_;
   std::vector<Node> open_;  // The first only holds the root.
   std::string key_;
   std::size_t token_end_ = 0;
   std::size_t nodes_ = 0;
+  std::size_t nodes_gone_ = 0;  // To `visit_`.
 };
 
 }  // namespace
@@ -128,6 +138,10 @@ void check_limits(std::size_t depth, std::size_t nodes) {
 }
 
 Node parse(std::string_view text) { return TreeBuilder(text).build(); }
+
+Kind parse_elements(std::string_view text, absl::FunctionRef<void(Node&)> visit) {
+  return TreeBuilder(text, visit).build().kind;
+}
 
 void validate(std::string_view text) {
   rapidjson::MemoryStream stream(text.data(), text.size());
