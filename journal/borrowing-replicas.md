@@ -34,6 +34,9 @@ The primary's is at its appended end, and is held back until that is saved.
 | Never the primary | A cluster of two voters, or a page that only the primary has whole, would fail reads that it could serve |
 | **The primary after 0.5 s** | Chosen. Until then it has no line either, since a thousand borrowers would cost it two thousand threads |
 
+We had counted on each borrower's own list of members. With 1,000 on real machines, about 700 had yet to read it, knew only the voters, and overloaded those:
+the primary sent 150 MB/s, and commits took 11 s. A borrower now asks a voter whom to borrow from, as a replica asks who can share a query.
+
 ## What was left as it was
 
 - `never_votes` does not imply borrowing, even beside page servers. Such a replica's log may be what `baton recover` needs at a distant site, and an upgrade must not erase it.

@@ -446,6 +446,8 @@ void Node::converse(const Call& call, replication::Channel& channel) {
       return ShareCalls::serve(channel, door_);
     case Purpose::kReaders:
       return answer_call(channel, [&] { return json(share_calls_.readers_near(call.from)); });
+    case Purpose::kLenders:
+      return answer_call(channel, [&] { return json(pages_.lenders_for(call.from).usual); });
     case Purpose::kKnownPast:
       return answer_call(channel, [&] { return json(tell_past()); });
     case Purpose::kFetch:

@@ -1,13 +1,16 @@
 """Replicas that keep neither pages nor log, beside full copies or page servers."""
 
+import contextlib
 import os
 import signal
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import lost_disks
 import psycopg
 import pytest
-from etcd_faults import says
+from etcd_faults import Etcd, says
 from harness import is_running, paused, wait_until
 from test_rolling_upgrade import install
 
@@ -29,6 +32,12 @@ def start(start_cluster, replicas=2, borrowers=1, servers=0):
 
 def log_of(cluster, node):
     return (cluster.folder / f"node{node}.log").read_text()
+
+
+def lends(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has just ended.
+        return any(each.read_text() == "page lender\n"
+                   for each in Path(f"/proc/{pid}/task").glob("*/comm"))
 
 
 def restart(cluster, node):
@@ -72,11 +81,6 @@ def test_it_never_takes_a_vote_and_the_primary_says_that_nothing_is_spare(start_
 
 
 def test_the_primary_lends_only_when_no_other_node_can(start_cluster):
-    def lines_to_primary():
-        threads = f"/proc/{pids[0]}/task"
-        return sum(open(f"{threads}/{each}/comm").read().strip() == "page lender"
-                   for each in os.listdir(threads))
-
     cluster, node = start(start_cluster, replicas=3)
     pids = [each["pid"] for each in cluster.status()]
     assert "no spare" not in cluster.status()[0]["detail"]
@@ -85,9 +89,27 @@ def test_the_primary_lends_only_when_no_other_node_can(start_cluster):
         assert cluster.rows(TOTAL, node) == [(200000, 20000000)]
     restart(cluster, node)
     assert cluster.rows("SELECT balance FROM accounts WHERE id = 7", node) == [(100,)]
-    wait_until(lambda: lines_to_primary() == 0, "the primary lends to nobody")
+    wait_until(lambda: not lends(pids[0]), "the primary lends to nobody")
     with paused(pids[1]), paused(pids[2]), paused(pids[3]):
         assert cluster.rows("SELECT balance FROM accounts WHERE id = 99000", node) == [(100,)]
+
+
+def test_among_hundreds_it_finds_the_spare_copies_before_it_has_read_the_members(start_cluster):
+    cluster, node = start(start_cluster, replicas=5)
+    pids = [each["pid"] for each in cluster.status()]
+    cluster.kill(node)
+    etcd = Etcd(cluster)
+    absent = etcd.get(f"members/node{node}")
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda name: etcd.put(f"members/{name}", absent | {"name": name}),
+                      (f"other{number}" for number in range(300))))
+    cluster.start_node(node)
+    wait_until(lambda: [lends(pid) for pid in pids[:node]] == [False] * 3 + [True] * 3,
+               "it borrows from the spare copies alone")
+    wait_until(lambda: "accepting clients" in log_of(cluster, node).rpartition("listening on")[2],
+               "it serves")
+    with cluster.connect(node) as session:
+        assert session.execute("SELECT count(*) FROM baton_nodes").fetchone()[0] < 300
 
 
 @LAYOUTS

@@ -43,6 +43,7 @@ enum class Purpose : std::uint8_t {
   kHandOver,
   kReopen,
   kForgetStandby,
+  kLenders,  // Of roles/lenders.h. Only nodes ask this.
 };
 
 struct Call {

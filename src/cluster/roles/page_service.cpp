@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/json.h"
-#include "cluster/roles/lenders.h"
 #include "paging/shard_copy.h"
 
 namespace baton::paging {
@@ -157,6 +156,14 @@ std::optional<Member> PageService::find_log_donor(Lsn saved) const {
   return donor;
 }
 
+Lenders PageService::lenders_for(const Member& borrower) const {
+  ThreadLock lock(mutex_);
+  const std::string primary = primary_;
+  const Names voters = voters_;
+  lock.unlock();
+  return choose_lenders(borrower, peers_.members(), primary, voters);
+}
+
 void PageService::serve(replication::Channel& channel) {
   ThreadLock lock(mutex_);
   const std::shared_ptr<paging::Lender> lender = lender_;
@@ -296,14 +303,15 @@ void PageService::call_voters(const std::stop_token& stop) {
 // There may be a thousand borrowers, so a reserve is spared even their lines until it is needed.
 void PageService::call_full_copies(const std::stop_token& stop) {
   Lenders chosen;
+  LenderAdvice advice(peers_);
   do {
     ThreadLock lock(mutex_);
     const bool chooses = std::exchange(has_new_roles_, false);
     const std::string primary = primary_;
     const Names voters = voters_;
     lock.unlock();
-    if (chooses) {
-      chosen = choose_lenders(peers_.self(), peers_.members(), primary, voters);
+    if (advice.refresh(primary, voters) || chooses) {
+      chosen = choose_lenders(peers_.self(), advice.members(), primary, voters);
     }
     std::vector<Member> lenders = chosen.usual;
     if (const Deadline needed = fetcher_.last_need_of_reserve();

@@ -19,6 +19,7 @@
 #include "cluster/folder.h"
 #include "cluster/peers/peers.h"
 #include "cluster/recovery/memory.h"
+#include "cluster/roles/lenders.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
 #include "paging/fetcher.h"
@@ -54,6 +55,8 @@ class PageService {
   std::optional<Member> find_log_donor(Lsn saved) const;
   bool has_loan_beyond(Lsn saved) const { return fetcher_.log_for_loans() > saved; }
 
+  // As far as this node knows the members.
+  Lenders lenders_for(const Member& borrower) const;
   void serve(replication::Channel& channel);
   paging::Dial dial(const Member& peer);
   // Fills in the horizon too, unless that could wait for a page.
