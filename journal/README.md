@@ -47,6 +47,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [copies-that-resume](copies-that-resume.md) | A copy goes on from any peer, and compares pages by their contents |
 | [long-work](long-work.md) | Checks use idle cores, and validation lets writers go on |
 | [terabytes](terabytes.md) | Neighbouring pages share their queues' memory, maps are amended, and log is kept for absent members |
+| [three-terabytes](three-terabytes.md) | Running 3 TB |
 | [queued-changes](queued-changes.md) | A page's few changes wait in memory and in a journal, so that the page is not written for each |
 | [asynchronous-reads](asynchronous-reads.md) | Workers read pages in batches from their own loops, through io_uring or AIO, with no threads for it |
 | [cpu-of-a-payment](cpu-of-a-payment.md) | Queues were the dear part of a miss. Prefetching and a profile-guided build gain little |
@@ -69,6 +70,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [online-check](online-check.md) | Trees are checked without locks, and indexes by sums of hashes |
 | [runs-on-disk](runs-on-disk.md) | Loads and merges write 16 neighbours together, so a scan reads them with one request |
 | [row-order](row-order.md) | Rows may lie in the order of their insertion, but the key's order stays the default |
+| [key-filters](key-filters.md) | Proving a random key absent without reading its leaf |
+| [stored-queues](stored-queues.md) | Bundles: writing less where memory is short, and a start that reads no queue |
 | [ledger](ledger.md) | What a ledger with random keys reads and writes beyond memory |
 
 ## The cluster
@@ -84,6 +87,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [leaving-version-4](leaving-version-4.md) | A cluster from before version 5 stops every node, and its tables are mended once |
 | [slow-machines](slow-machines.md) | The quickest sync, the traffic and a short trial tell a slow primary from an overloaded one |
 | [zones](zones.md) | Zones guide the choice of voters, and no rule of safety rests on them |
+| [standby-region](standby-region.md) | A standby region: turns, the planned switch, and fencing |
 | [leases-and-firewalls](leases-and-firewalls.md) | A new primary always waits out the old one's lease, which is short |
 | [positions-after-a-loss](positions-after-a-loss.md) | After `baton recover`, the positions that clients see jump ahead |
 | [ids-after-a-lost-skip](ids-after-a-lost-skip.md) | etcd, or else the calendar, bounds the transaction IDs that a lost log gave |
@@ -94,6 +98,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [lending-packed-pages](lending-packed-pages.md) | A page server caches and lends leaves packed, and reads its misses in batches |
 | [lending-rows-and-columns](lending-rows-and-columns.md) | Readers borrow excerpts of leaves, which never enter the pool |
 | [page-servers](page-servers.md) | Repair, cache misses and rebuilding a shard all borrow a page in the same way |
+| [borrowing-replicas](borrowing-replicas.md) | Replicas that store nothing, their log in memory, and cheaper replay |
 | [tls](tls.md) | TLS lies beneath the sockets, and peers key it by the cluster's secret |
 | [repair-and-restart](repair-and-restart.md) | Repair follows what commits suffer. A quick start after a power cut is only designed |
 | [warm-successors](warm-successors.md) | Voters read the primary's hot pages, and every node its own after a start |
@@ -176,8 +181,11 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [schedules](schedules.md) | Where several sessions behaved otherwise than on PostgreSQL |
 | [night-driver](night-driver.md) | How the night's clients measure without disturbing it |
 | [where-the-time-goes](where-the-time-goes.md) | What the nodes do and wait for in the night at 100 GB on disk, after each big change |
+| [the-nights-start](the-nights-start.md) | The night's first two seconds |
+| [cheaper-loans](cheaper-loans.md) | Why the night's reports slowed, and cheaper loans |
 | [the-night-at-ten-times](the-night-at-ten-times.md), [the-night-at-100-gb-on-many-machines](the-night-at-100-gb-on-many-machines.md) | The night beyond memory on separate machines |
 | [loans-over-a-distance](loans-over-a-distance.md) | With 2 ms between nodes, a loan takes 3 ms and seldom holds up a lock. The ceiling on separate machines is still unexplained |
+| [the-ceiling-on-separate-machines](the-ceiling-on-separate-machines.md) | What stops writes on page servers, on separate machines |
 | [baseline](baseline.md) | The first full night, and what limited it |
 | [held-snapshot-runs](held-snapshot-runs.md) | Throughput holds under an old snapshot, and p99 does not always |
 | [a-thousand-replicas](a-thousand-replicas.md) | The primary's cost stays level from 12 replicas to 1,000 |

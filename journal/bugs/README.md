@@ -45,6 +45,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
 - [A background move filled the disk while an old snapshot lasted](move-fills-the-disk-under-a-snapshot.md)
 - [A background move gave up beside writers of the wide column](move-gave-up-beside-writers.md)
+- [A background move made `LOCK TABLE ... NOWAIT` fail](move-refused-a-lock.md)
 - [A backup ended just before its new archive began](backup-came-before-its-new-archive.md)
 - [A backup from a deposed primary lacked commits](backup-from-a-deposed-primary.md)
 - [A backup of release 0.3.0 could not be restored for page servers](old-backup-not-restored-for-page-servers.md)
@@ -270,6 +271,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A new record left transaction IDs below 2^62 if nothing was lost](lossless-new-record-kept-low-ids.md)
 - [A new replica answered from a half-replayed copy, and cancelled its first reports](new-replica-opens-too-soon.md)
 - [A new secret revived a retired password, and an edit could not be undone](new-secret-revived-a-password.md)
+- [A new setting locked a role out after going back](new-setting-locks-a-role-out.md)
 - [A new table stored a type's old fields](new-table-stores-a-types-old-fields.md)
 - [A newer CHECK or NOT NULL changed what an older snapshot read](newer-rule-changes-old-snapshot.md)
 - [A newer publication skipped the backlog](newer-publication-skips-the-backlog.md)
@@ -408,6 +410,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A rolling upgrade needed `CHECKPOINT` by hand](clean-stop-took-no-checkpoint.md)
 - [A row of unknown origin got a new column's default](row-of-unknown-origin-gets-a-default.md)
 - [A row that was kept across a migration ended the node](row-kept-across-a-migration-kills-the-node.md)
+- [A row that was reached through an index and a lock was not recorded as read](locked-row-was-not-recorded.md)
 - [A row that was written here came back in a copy](own-row-comes-back-twice.md)
 - [A row variable could not be read after an undone change](row-variable-after-an-undone-change.md)
 - [A row's queue stopped for good, with no holder](free-row-never-granted.md)
@@ -418,9 +421,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A schema change starved behind slow writers](schema-change-starves.md)
 - [A schema change waited for the whole of a `pg_dump`](migration-waited-for-a-dump.md)
 - [A schema change's error showed a hidden row](schema-changes-error-shows-a-hidden-row.md)
+- [A second change of a row excused a stale read of it](second-change-excused-a-stale-read.md)
 - [A second loss gave the same sequence values as the first](second-loss-repeated-sequence-values.md)
 - [A second loss of etcd dropped a member that was down](second-loss-of-etcd-dropped-a-member.md)
 - [A second power cut left a log that did not open](second-power-cut-left-a-log-that-did-not-open.md)
+- [A second row count told of an unsaved deposit](second-count-told-of-an-unsaved-deposit.md)
 - [A second start on a disk with no room waited for room](second-start-without-a-reserve.md)
 - [A session kept a domain's old check](session-keeps-an-old-domain-check.md)
 - [A session with no search path shared another's declarations](empty-search-path-shares-declarations.md)
