@@ -161,6 +161,14 @@ std::vector<NodeStatus> await_nodes(const Config& config, const RegistryContents
   }
 }
 
+bool is_standby_running(const Config& config, const cluster::Partner& partner) try {
+  return cluster::EtcdRegistry(settings_of(partner, *config.cluster))
+             .read()
+             .state.record.region.partner.name == config.cluster->name;
+} catch (const cluster::RegistryError&) {
+  return false;
+}
+
 std::string force(const Config& config) {
   RegistryContents contents = read_registry(config);
   const cluster::Region before = contents.state.record.region;
@@ -245,7 +253,7 @@ void forget_standby(const Config& config) {
   if (region.part != Part::kInCharge || !takes_writes(primary)) {
     throw refusal("only a cluster that takes writes can forget its standby; see baton status");
   }
-  if (primary.hears_partner) {
+  if (is_standby_running(config, region.partner)) {
     throw refusal("{} is running; stop it first, with its etcd", partner);
   }
   ask(config, contents.members.at(primary.name), {.purpose = Purpose::kForgetStandby});

@@ -1,6 +1,7 @@
 """A standby cluster in another region, and passing the right to write between the two."""
 
 import contextlib
+import re
 import shutil
 import signal
 import subprocess
@@ -126,6 +127,25 @@ def test_it_outlives_its_own_nodes_and_the_sources(regions):
     check_equal(source, standby)
 
 
+def test_its_last_whole_node_takes_no_copy_from_the_other_region(regions):
+    source, standby = regions
+    check_equal(source, standby)
+    standby.kill(0, 1, 2)
+    for node in range(3):
+        (standby.folder / f"node{node}" / "damaged").touch()
+    standby.start_node(0)
+    wait_until(lambda: "keeps its data until" in standby.status()[0]["detail"], "it waits")
+    for node in (1, 2):
+        standby.start_node(node)
+
+    def sources():
+        logs = "".join(log.read_text() for log in standby.folder.glob("node*.log"))
+        return re.findall(r"with a copy from (\S+)", logs)
+    wait_until(lambda: len(sources()) >= 3, "each has taken a copy")
+    check_equal(source, standby)
+    assert sum("/" in name for name in sources()) < 3
+
+
 def test_switches_there_and_back_lose_no_payment(cluster, pair_with, baton):
     cluster.load_night(ACCOUNTS)
     standby = pair_with(cluster)
@@ -218,12 +238,17 @@ def test_an_operator_reopens_a_region_and_forgets_its_standby(regions, baton, pa
 def test_with_a_lease_a_region_that_is_cut_off_stops(cluster, pair_with, baton):
     cluster.psql("CREATE TABLE t (n serial PRIMARY KEY)")
     standby = pair_with(cluster, "--standby-lease=3s")
-    with cluster.connect() as session:
+    with cluster.connect() as session, cluster.connect((cluster.primary() + 1) % 3) as reader:
         session.execute("BEGIN; INSERT INTO t DEFAULT VALUES")
+        reader.execute("SET baton.fresh_reads = on; SET baton.fresh_reads_timeout = '500ms'")
+        wait_until(lambda: any(node["hears_partner"] for node in cluster.status()
+                               if node["role"] == "primary"), "the primary knows of the lease")
         with without_etcd(standby):
             wait_until(lambda: is_shut(cluster), "its lease has run out")
             with pytest.raises(psycopg.OperationalError):
                 session.execute("COMMIT")
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                reader.execute("TABLE t")
     add_row(cluster)
     done = promote(baton, standby, "--force")
     assert "for the lease" in done.stderr and "keep clients from it" not in done.stderr

@@ -22,7 +22,9 @@ void Peers::learn(const RegistryContents& contents) {
   generation_ = contents.state.record.generation;
   member_count_ = contents.member_count;
   if (contents.members.size() == contents.member_count) {
-    const auto forgotten = [&](const auto& each) { return !contents.members.contains(each.first); };
+    const auto forgotten = [&](const auto& each) {
+      return !contents.members.contains(each.first) && !is_abroad(each.first);
+    };
     std::erase_if(members_, forgotten);
     std::erase_if(holders_, forgotten);
   }
@@ -43,6 +45,7 @@ void Peers::set_partner(const std::string& partner) {
   if (partner != partner_) {
     partner_ = partner;
     abroad_.clear();
+    std::erase_if(holders_, [](const auto& each) { return is_abroad(each.first); });
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cluster/etcd/pace.h"
+#include "cluster/protocol/region.h"
 #include "cluster/recovery/making_way.h"
 #include "cluster/recovery/rescue.h"
 #include "replication/copying.h"
@@ -325,12 +326,40 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
   converse(channel);
 }
 
+// A copy overwrites the folder, and the other region may be lost before it ends. So a standby's
+// voter with the furthest log takes none from there, and waits until another of its nodes is whole.
+void Following::require_spare_at_home(const std::string& source) {
+  RoleLock lock(role_state_);
+  const KnownPast own = tell_past();
+  const Names voters = role_state_.voters;
+  lock.unlock();
+  const std::string& name = peers_.self().name;
+  const auto outranks = [&](const KnownPast& voter) {
+    return !voter.history.has_only_epochs() &&
+           (!contains(voters, name) ||
+            std::pair(voter.saved_tip(), voter.name) > std::pair(own.saved_tip(), name));
+  };
+  const bool is_needed =
+      is_abroad(source) && !own.history.has_only_epochs() && !peers_.self().borrows &&
+      std::ranges::none_of(
+          canvass(peers_.find_others(voters), folder_.cluster_id(), peers_.secret()), outranks);
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
+    awaits_spare_ = is_needed;
+    connected_ &= !is_needed;
+  });
+  if (is_needed) {  // Each try has the peer start a copy.
+    role_state_.wait_for_change(role_state_.duty, 1s);
+    throw runtime::NetworkError(kAwaitsSpare);
+  }
+}
+
 // `answer` is from the node at the other end of `channel`, and `place` from the primary. So what it
 // takes to catch up is the primary's word, however stale a relay may be.
 void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place,
                          DataFacts facts) {
   role_state_.update([&]() REQUIRES_ROLE_LOCK { upstream_name_ = from; });
   while (answer.copy) {
+    require_spare_at_home(from);
     role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.distrust(); });
     facts.copy = facts_for_copy(keeper_);
     facts.copy->has_only_shards =
@@ -357,6 +386,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
     place.appended = std::max(place.appended, answer.appended);
   }
   note_fate(Fate::kGiveWay);
+  role_state_.update([&]() REQUIRES_ROLE_LOCK { awaits_spare_ = false; });
   replication::Relay& relay = keeper_.relay();
   spdlog::info("following {} in epoch {}", from, raw(role_state_.duty.log_epoch()));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {

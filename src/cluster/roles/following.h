@@ -17,6 +17,9 @@
 
 namespace baton::cluster {
 
+inline constexpr const char* kAwaitsSpare =
+    "it needs a copy, and keeps its data until another node of this standby has one";
+
 class Following {
  public:
   Following(RoleState& role_state, StoreKeeper& keeper, Folder& folder, Peers& peers,
@@ -37,6 +40,7 @@ class Following {
   Fate fate() const REQUIRES_ROLE_LOCK { return fate_; }
   // It has saved log that the primary lacks, and so takes none.
   bool keeps_lost_commits() const REQUIRES_ROLE_LOCK;
+  bool awaits_spare() const REQUIRES_ROLE_LOCK { return awaits_spare_ && !role_state_.duty.lead; }
   // Has it take that node's saved log, between two tries at following. A primary that answers
   // first calls that off.
   void fetch_from(const std::string& donor, bool may_copy) REQUIRES_ROLE_LOCK {
@@ -63,6 +67,7 @@ class Following {
   Duration follow_once(const Duty& duty);
   void call(const Duty& duty, const Member& peer, Purpose purpose,
             const std::function<void(replication::Channel&)>& converse);
+  void require_spare_at_home(const std::string& source);
   void take_log(replication::Channel& channel, const std::string& from, replication::Answer answer,
                 replication::Answer place, DataFacts facts);
 
@@ -77,6 +82,7 @@ class Following {
   replication::Channel* upstream_ GUARDED_BY_ROLE_LOCK = nullptr;
   std::string upstream_name_ GUARDED_BY_ROLE_LOCK;
   std::string copy_progress_ GUARDED_BY_ROLE_LOCK;
+  bool awaits_spare_ GUARDED_BY_ROLE_LOCK = false;
   std::optional<Errand> errand_ GUARDED_BY_ROLE_LOCK;
   // The role runner's thread alone writes these, under the role lock.
   bool connected_ = false;

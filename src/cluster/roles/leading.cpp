@@ -76,7 +76,10 @@ void Leading::lead(const Duty& duty) {
   Confirmer confirmer(keeper_.store()->read_lease(), peers_, duty.epoch, [&](std::size_t seat) {
     const RoleLock lock(role_state_, RoleLock::Yielding{});
     const Names& counted = role_state_.orders->counted;
-    return role_state_.supersedes(duty) || seat >= counted.size() ? "" : counted[seat];
+    // Past the region's lease, no voter knows whether there is another primary.
+    const Deadline until = role_state_.orders->counts_until;
+    const bool counts = seat < counted.size() && (until == kNever || txn::ReadLease::now() < until);
+    return counts && !role_state_.supersedes(duty) ? counted[seat] : "";
   });
   // promote() would wait for this too, but could not be called off.
   while (!keeper_.store()->wait_published(first, after(20ms))) {

@@ -107,6 +107,7 @@ void RoleRunner::describe(NodeStatus& status) {
                    "it keeps its folder, which may have the only copy of some shards");
     status.mention(following_.fate() == Fate::kAwaitRoom,
                    "it has no room to set its data aside; see the runbook");
+    status.mention(following_.awaits_spare(), kAwaitsSpare);
     status.mention(following_.keeps_lost_commits(),
                    "it has saved commits that the primary lacks, and keeps them; see the runbook");
   });
