@@ -80,3 +80,4 @@ Taking the changed keys from the version store would save the second pass altoge
 
 On the ledger's 3 million payments the build used 2.1 s of CPU and took 14 s on a busy disk, where by arithmetic it waited for about 3,000 syncs. Each lot now grows by a quarter while its
 wait is within half again of the least lot's, up to 1 MB, and shrinks otherwise. So a slow link should keep it near 48 kB, and a fast disk should not.
+On a quiet machine 5 million payments then took 5.4 s, [against PostgreSQL's 11.4](ledger.md#beside-postgresql). The earlier pace was not timed there, nor was the writers' p99, or a slow link.

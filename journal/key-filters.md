@@ -53,7 +53,14 @@ A node whose stored queues fill half of the pool at a start, as after an upgrade
 
 **Earning filters cost 15% of a day's settlement**, since a batch looked up each key of a missed leaf a second time. It now looks up one for each leaf.
 
-Filters start at 8 bits a key. While live ones have to be dropped that falls, to 2.5 at the least, since the first bits spare the most. The arithmetic says so, and other sizes were not run.
+**More memory for filters did not help at forty times.** With five million payments and 100 MB they have 5 MB for 11 million keys, and those two indexes still cost about one miss a payment. One run each:
+
+| Filters' share of the pool | A sixth, twice | A quarter | A third, and a quarter for queues |
+|---|---|---|---|
+| Reads, with stored queues' | 5.4, 6.2 | 7.1 | 10.0 |
+| Inner nodes among the evictions | None to speak of | 28% | 50% |
+
+Filters start at 8 bits a key. While live ones have to be dropped that falls, to 2.5 at the least, since the first bits spare the most. That is arithmetic: no fixed size was run against it.
 With headers and room to grow they took about two bytes a key.
 
 ## Tests

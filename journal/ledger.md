@@ -94,3 +94,24 @@ columns that say which relation a row is about, and the planner treats those as 
 | `pg_depend` by `refobjid`, `pg_constraint` by `confrelid`, and psql's pattern for a name | 13, 9, 23 | The same | 0.2, 1.4 to 4.3, 0.2 |
 
 A case compares each such lookup with a whole scan. It caught two wrong answers in the first version: a domain's constraints are of relation zero, and a type's OID is not always its ID.
+
+## Beside PostgreSQL
+
+`bench/run_ledger.py --part payments --part reports --part upkeep --seconds 9`, with 5 million payments and 32 clients. The server had 8 of a quiet AMD EPYC's 32 cores, under a cgroup. **Each engine ran once**, since the machine
+could not be had for longer, and release 0.5.0 was not run. Baton had filters, stored queues, and the row order that it chose. It warmed up with 250,000 payments and PostgreSQL 18 with 30,000. Both gave zeros in `check.sql`.
+
+| Pipelined, interactive | Baton | PostgreSQL | Target |
+|---|---|---|---|
+| Reads for a payment at ten times | 0.15, 0.16 | 6.9, 6.1 | 1.5 |
+| At forty times | **6.5, 6.0** | 9.6, 8.9 | 4 |
+| kB written there | **10.1, 10.2** | 75, 71 | 10 |
+| Payments a second there | **7,700, 6,600** | 3,300, 4,200 | Three times PostgreSQL's |
+| And at ten times | 17,700, 12,100 | 3,900, 3,300 | |
+| A day's settlement at ten times, ms of CPU | 34 | 43 | PostgreSQL's |
+| An index built concurrently, s | 5.4 | 11.4 | The same |
+| A month's entries deleted, s | 10.6 | 12.0 | The same |
+
+The first row flatters Baton: stored queues put off merging, and the runs ended before most leaves were due. The delete's margin is within what one run can tell, and PostgreSQL took 4 s on another machine.
+
+At forty times the pool is 36 MB of the 100, or about a hundredth of the data. By a count on another machine, a payment has 2.8 misses: 1.3 for accounts, and one where a filter is too small or missing. Most of them read a stored queue too, which adds 2.4.
+Keeping the queues of leaves that are often read in memory, or beside their pages, should save about half of those. That was not tried.

@@ -48,14 +48,6 @@ void ChunkPool::fit_to(std::uint64_t stored_pages, Recovering recovering) {
                        : std::clamp(std::min(in_use, allowed_slabs_.load()), usual, half);
 }
 
-std::size_t ChunkPool::leave_to_filters(std::size_t blocks) {
-  const std::size_t half = std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2);
-  left_to_filters_ = std::min(blocks, most_slabs_ / 2);
-  allowed_slabs_ = std::min(allowed_slabs_.load(), half - left_to_filters_);
-  const std::scoped_lock lock(lock_);
-  return half - std::min(half, borrowed_.size());
-}
-
 // Journals are written one after another, so together they may have more than the queues ever had.
 std::size_t ChunkPool::most_loaded_bytes() const {
   constexpr std::size_t kLeastSlackBytes = 4 << 20;

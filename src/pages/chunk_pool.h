@@ -7,6 +7,7 @@
 // chunks are handed out last, so that they can be emptied and given back.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -51,9 +52,10 @@ class ChunkPool {
   // and afterwards it falls no faster than merging frees chunks.
   enum class Recovering : bool { kNo, kYes };
   void fit_to(std::uint64_t stored_pages, Recovering recovering = Recovering::kNo);
-  // Leaves so many blocks of that half to filters (key_filters.h). Returns how many of the half it
-  // has not borrowed, which may be fewer: it gives none back while any chunk is in use.
-  std::size_t leave_to_filters(std::size_t blocks);
+  // Leaves so many blocks of that half to filters (key_filters.h). Call it before fit_to().
+  void leave_to_filters(std::size_t blocks) {
+    left_to_filters_ = std::min(blocks, most_slabs_ / 2);
+  }
   // Each page's share of that limit, or zero if there were none.
   std::size_t bytes_for_a_page() const { return bytes_for_a_page_.load(std::memory_order_relaxed); }
   // Whether that is less than the pages could make good use of.
