@@ -18,6 +18,8 @@ A node that keeps no pages already existed. What was missing was a log without f
 No hold keeps anything in such a log, so a relay's child can fall out of it. Before, that meant a place as the primary's guest, two at a time.
 After a load all would queue there. So a borrowing replica is now the guest of any node with log on disk, and of the primary last.
 
+They could at first also be children of full copies. After a failover among 1,000 they took every such seat, and four of six spare copies got no place at all.
+
 The folder still has a control file and the one checkpoint that it started from, so it opens like any other. It is emptied at each start.
 
 ## Joining

@@ -336,17 +336,19 @@ bool RelayTree::neighbour_is_arriving(const Node& node, Deadline now) const {
   });
 }
 
-// One that is not whole feeds only its own kind.
+// Borrowing replicas have a tree of their own. They may be so many that they would take every seat,
+// and leave none for the nodes that they borrow from.
 bool RelayTree::may_feed(const Node& parent, const Node& child) const {
-  const bool is_alike = !child.peer.whole && parent.peer.borrows == child.peer.borrows;
   return !is_voter(parent) && parent.peer.is_abroad == child.peer.is_abroad &&
-         (parent.peer.whole || is_alike) && is_near_enough(parent.peer, child.peer);
+         parent.peer.borrows == child.peer.borrows && (parent.peer.whole || !child.peer.whole) &&
+         is_near_enough(parent.peer, child.peer);
 }
 
 bool RelayTree::anyone_keeps(const Node& node, Lsn from, Deadline now) const {
   return std::ranges::any_of(nodes_, [&](const auto& entry) {
     const Node& each = entry.second;
-    return path_to(each, now) && each.standing->oldest <= from && may_feed(each, node);
+    return path_to(each, now) && each.standing->oldest <= from &&
+           (node.peer.borrows || may_feed(each, node));
   });
 }
 

@@ -124,6 +124,15 @@ TEST_F(PlacingBorrowers, TheyStartAtTheirParentsInAShallowTree) {
   expect_sound_tree(3);
 }
 
+TEST_F(PlacingBorrowers, TheyTakeNoSeatThatAFullCopyNeeds) {
+  join("first");
+  join("second");
+  join_borrowers(100);
+  for (int each = 0; each < 4; ++each) {
+    EXPECT_FALSE(join(fmt::format("late{}", each)).place->guest);
+  }
+}
+
 TEST_F(PlacingBorrowers, TheyFeedNoOtherKind) {
   join_borrowers(2);
   for (int each = 0; each < 12; ++each) {
