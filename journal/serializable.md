@@ -50,6 +50,34 @@ take a cache miss for each key under the mutex, and ranges need the list anyway.
 
 A row whose snapshot version the transaction replaces leaves the read set. So a payment has no reads left, and checks nothing at its commit.
 
+The three were built together, and what each gains by itself was not measured.
+
+## Figures
+
+`bench/time_serializable.py --seconds 3`, with `--accounts 1000000` or `--ledger 200000`, on a 32-core AMD EPYC virtual machine with the server on 8 cores and 64 clients. All data was cached.
+The night had two synchronous replicas, and the ledger none. Each cell has three alternating runs, in commits a second with retries included. Every answer was right.
+
+| The night's writes | READ COMMITTED | SERIALIZABLE | Ratio |
+|---|---|---|---|
+| Pipelined, Zipfian | 48,033, 45,158, 45,404 | 46,887, 48,340, 43,769 | 0.98, 1.07, 0.96 |
+| Pipelined, one account in 30% | 44,785, 48,381, 44,639 | 44,500, 47,192, 45,526 | 0.99, 0.98, 1.02 |
+| Interactive, Zipfian | 30,576, 33,734, 30,697 | 27,686, 30,837, 26,136 | 0.91, 0.91, 0.85 |
+
+The pipelined runs did not fill the primary's cores. It spent 7% to 15% more CPU on each commit in all three, so 0.9 is the figure to expect at saturation.
+
+| The ledger, both SERIALIZABLE | PostgreSQL 18 | Its retries for a commit | Baton, with none | Ratio |
+|---|---|---|---|---|
+| Pipelined | 3,294, 3,441, 3,652 | 1.0 | 27,376, 29,794, 26,955 | 8.3, 8.7, 7.4 |
+| Interactive | 2,424, 2,753, 2,524 | 2.0 | 15,181, 17,443, 15,890 | 6.3, 6.3, 6.3 |
+| Interactive, one merchant | 218, 229, 224 | 37 | 2,475, 3,017, 2,646 | 11.4, 13.2, 11.8 |
+
+**The cost to others is below what such short runs can show.** The first row's READ COMMITTED gave 45,964, 42,740 and 52,118 in a build that collects no keys, and 46,007, 50,007 and 47,186 beside open
+serializable transactions. That build's other rows were 50,011, 45,485 and 50,925, and 31,365, 33,545 and 33,158, so its medians were 1% to 12% higher, with ranges that overlap.
+A profile on a shared machine is finer: the new functions take 0.35% of the primary's samples while nobody watches, and 0.8% beside watchers. That leaves out their calls of `memcpy` and `malloc`.
+
+About 1% of the night's transactions were retried, which is one settle in ten. A hold that another had deleted between the snapshot and the lock gave 40001, and since erases do not count for
+`SKIP LOCKED`, no stale read called for another attempt. Such a row is now skipped. That was not timed again.
+
 ## `SKIP LOCKED`
 
 Recorded strictly, each worker of a queue has read the rows that the others hold, so one commit fails all the rest. Recording only the row that was taken would let two
@@ -99,4 +127,5 @@ One build had a switch for each line. The figures are how many of the 17 themes 
 - A transaction's first statement could start again across a schema change that it waited for. It gets 40001.
 - A full scan conflicts with any change to its table. Testing the changed rows against the scan's condition would spare most of those, but needs their values as well as their keys.
 - A deferrable key that was taken twice for a while conflicts with the transaction that frees it.
+- The interactive night is at 0.85 to 0.91, and no one function stands out in its profile. The ledger was not timed beyond memory.
 - Nothing counts retries or conflicts for an operator.

@@ -338,6 +338,10 @@ Outcome RowAccess::follow_newer_versions(Stamp stamp, LockMode mode, Basis basis
   const bool same_row = stamp.has(Stamp::kOnSavedRow) && !stamp.has(Stamp::kReborn);
   view_.dependencies_->add(same_row ? Reveals::kContents : Reveals::kExistence,
                            core_.order.last_ending());
+  if (fate.deleted() && skips_deleted_) {
+    give_back_lock();
+    return Outcome::kBusy;
+  }
   if (fate.deleted() || (mode != LockMode::kKeyShare && !may_use_newer_version())) {
     refuse_if_repeatable(fate.deleted() && !fate.has(Stamp::kMoved) ? "delete" : "update");
   }
@@ -537,6 +541,7 @@ bool RowAccess::is_own_unread_insert(Basis basis, std::string& value) const {
 }
 
 Outcome RowAccess::lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest) {
+  skips_deleted_ = policy == WaitPolicy::kSkipLocked && transaction_.validates_reads();
   if (policy != WaitPolicy::kSkipLocked) {
     note_read_under_lock();
   }

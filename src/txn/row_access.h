@@ -102,6 +102,7 @@ class RowAccess {
   // The catalog is undone by its writer alone, which has second copies of those versions.
   bool undoes_ahead_ = raw(row_.tree) > tree::kFixedTrees;
   bool is_acquired_ = false;
+  bool skips_deleted_ = false;  // For a serializable writer's SKIP LOCKED.
   bool had_turn_ = false;
   bool is_absent_from_view_ = false;
   bool needs_read_ = false;  // An insert's leaf was not in the pool.

@@ -171,6 +171,7 @@ TEST_F(SerializableTest, AConflictWithAnUnsavedCommitIsFoundButNotToldYet) {
   EXPECT_EQ(state_of([&] { writer.require_current_reads(); }), "40001");
   EXPECT_FALSE(writer.is_saved(Reveals::kContents));
   save();
+  other.get();
   EXPECT_TRUE(writer.is_saved(Reveals::kContents));
 }
 
