@@ -57,4 +57,41 @@ With 8 GB for each page server, reports ran at 7,000 to 10,000 a second for the 
 The slow time is the cache being put right. A read from disk costs a page server about 90 µs, so its five cores are full at 25,000 reads a second, with the disk's load under a half.
 
 A restart lost an eighth of the cache, since reloading stopped when the pool was "nearly full". A summary reads 118 leaves, so nearly every one then waited for the disk.
-Reloading now goes on to 31/32. The first run after a load still starts with the wrong pages.
+Reloading now goes on to 31/32, which gave a small node 8,000 and 8,200 pages in place of 7,200 and 7,100. It was not measured at full size. The first run after a load still starts with the wrong pages.
+
+## Counted against 0.5.0
+
+On a shared machine that was overloaded, so only counts mean much. Reads are the node's own requests at the block layer.
+
+`bench/run_night.py --size small --replicas 0 --accounts 8400000 --memory 205MB --rate 800,800,800 --seconds 30 --clients 20 --sessions 40 --report-rate 400 --dump-workers 1 --dump-mb-s 11`:
+
+| A full copy at ten times its memory | 0.5.0 | Now | Ratio | Target |
+|---|---|---|---|---|
+| Reads a second | 3,057, 3,199, 3,040 | 1,714, 1,698, 1,641 | 0.54 | 0.6 |
+| MB a second | 58.7, 62.9, 58.8 | 24.6, 24.6, 23.4 | **0.40** | 0.35 |
+
+By arithmetic a fifth of those bytes is the padding of single leaves to blocks of 4 kB. Reading by sectors would meet the target, but [was no quicker](cpu-of-a-payment.md#fewer-reads-for-payees), so it is not built.
+
+A cached dump takes about **1.2** of 0.5.0's CPU, where the target is 1.15. That is from two profiles, measured against the printing of rows, which is the same in both.
+Half of the difference is reading the side tree. Nothing was changed for it.
+
+**A report of the mix on page servers.** A cluster of each release ran side by side on the same four cores, with 8 million accounts, replicas of 128 MB, 500 transactions a second and no dump.
+Three runs of 15 s. The replay is counted in, which flatters the release that answers more, and 0.5.0's servers still read a little from disk.
+
+| µs of CPU | 0.5.0 | Now | Ratios | Target |
+|---|---|---|---|---|
+| Replicas and page servers | 580, 541, 570 | 349, 310, 337 | 0.60, 0.57, 0.59 | 0.6 |
+| Replicas alone | 386, 368, 399 | 272, 249, 269 | **0.70, 0.68, 0.67** | |
+
+## The disk's load as the data ages
+
+`--size 5gb-on-disk`, for 45 s after another 45 had settled the caches. Payments alone did most of the ageing, with no snapshot held. One run of each.
+
+| The page servers | After 0.4 million transactions, like minute 3 | After 3.6 million, like minute 30 | Ratio |
+|---|---:|---:|---:|
+| Reads a second, and their MB | 167; 9.0 | 344; 11.0 | |
+| MB written a second | 1.2 | 1.2 | |
+| Their load, times 20, without write requests | 0.133 | 0.174 | **1.31** |
+| With the full size's logs, by arithmetic | 0.24 | 0.28 | 1.17 |
+
+The target of 1.2 is for the whole disk. The growth is probably statements' lookups of transfers, of which there are more, and ever older.
