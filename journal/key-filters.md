@@ -26,7 +26,7 @@ A payment comes back for its new row at once, in a foreign key's check or a late
 | In a list of the transaction's | No. Every write and rollback would have to remember to empty it |
 | **Beside the filter, good while the insert is the page's last change** | Built. It needs no rule of its own |
 
-Nothing says which trees have random keys. So a tree earns eight filters for each read that found a key absent, and each that a filter spared. The night's trees should earn none.
+Nothing says which trees have random keys. So a tree earns eight filters for each read that found a key absent, and each that a filter spared. Loading and running `pgbench` far beyond memory earned 147 kB of them. The night was not run for this.
 
 ## Numbers
 
@@ -76,3 +76,5 @@ the leaf evicted, all without touching the parent.
 | The second question; the parent's check; replay's note; dropping it for an unknown change; the age of a remembered insert | A named test each |
 | Tombstones | The named test waits for ever |
 | Doubting it when the leaf is loaded | **Nothing at first**, since callers ask only about leaves that were absent a moment ago. A test now asks directly |
+
+With every leaf evicted at once, the history checker kept every promise in two runs of 100 s: one through 35 kills, switchovers and damaged pages, and one with stored queues through random faults.
