@@ -53,3 +53,8 @@ An empty node takes 17 MB of disk.
 `bench/run_relay_tree.py` ran once with 1,000 replicas as processes of one 32-core machine, in 20 groups with an address each, and 20,000 accounts. All followed throughout, seven
 deep. Each had every acknowledged payment and passed `check.sql`, and 54 sampled reports and 100 held snapshots were right. They took 32 GB of memory and 21 GB of disk.
 It says nothing of speed: 1,003 logs shared one disk, and 94 of the 500 payments offered each second were made, for 20 s.
+
+## Over 10 GB, with no copies
+
+A replica that keeps only a cache needs lenders, each of which then has a thousand borrowers. Do commits and lag hold with that, at 10,000 a second?
+One machine cannot say, since a thousand replays alone take more cores than it has. It takes the fifty machines of the first run, three voters, and some full copies to lend.

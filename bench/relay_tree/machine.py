@@ -19,6 +19,7 @@ VOTER_PORT = 7000
 REPLICA_PORT = 7010
 PEER_PORT_OFFSET = 1000
 PATIENCE_SECONDS = 900
+MOST_ACCOUNTS_FOR_EACH_TO_READ = 1_000_000
 
 
 def cluster_of(primary: str, replicas: list[Node]) -> Cluster:
@@ -63,6 +64,7 @@ def write_config(options: argparse.Namespace, name: str, port: int, verifier: st
     settings = {"name": name, "data_dir": str(port), "host": options.host, "port": port,
                 "peer_port": port + PEER_PORT_OFFSET, "memory": options.memory,
                 "workers": options.workers, "password_verifier": verifier, "tls": False,
+                **({"borrowing": True} if options.borrowing and port >= REPLICA_PORT else {}),
                 "cluster.name": "relay-tree", "cluster.secret": os.environ["BATON_SECRET"],
                 "cluster.etcd": [options.etcd],
                 "cluster.first_voters": [f"voter{number}" for number in range(3)]}

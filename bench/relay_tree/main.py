@@ -13,7 +13,7 @@ from . import machine, paying, reporting
 
 def load(options: argparse.Namespace) -> int:
     cluster = machine.cluster_of(options.primary, [])
-    data.load(cluster, options.accounts, most_streams=4)
+    data.load(cluster, options.accounts, most_streams=6)
     machine.create_tables(cluster)
     return 0
 
@@ -32,6 +32,7 @@ def parse() -> argparse.Namespace:
     add("--etcd", default="http://127.0.0.1:2379")
     add("--voter", type=int, choices=range(3))
     add("--replicas", type=int, default=0, help="on this machine")
+    add("--borrowing", action="store_true", help="those keep neither pages nor log")
     add("--memory", default="512MB", help="of each node")
     add("--workers", type=int, default=0, help="of each node")
     add("--kill", action="store_true", help="first kill this machine's nodes, as a crash would")
@@ -41,6 +42,7 @@ def parse() -> argparse.Namespace:
     add("--rate", type=int, default=5_000)
     add("--seconds", type=int, default=300)
     add("--sessions", type=int, default=2, help="of reports, on each replica; 0 only checks")
+    add("--report-rate", type=int, help="offered on each replica (as many as it can)")
     add("--hold-snapshots", action="store_true", help="one on each replica, through the run")
     options = parser.parse_args()
     options.step = steps[options.step]

@@ -19,10 +19,11 @@ from driver.pgbench import PAY, pgbench, read_logs
 from driver.processes import RunError
 from driver.usage import cpu_seconds
 
-from .machine import VOTER_PORT, cluster_of, running, wait_for
+from .machine import MOST_ACCOUNTS_FOR_EACH_TO_READ, VOTER_PORT, cluster_of, running, wait_for
 
 SAMPLE_SECONDS = 5
-WRITERS = 32
+LEAST_WRITERS = 32
+RATE_FOR_EACH_WRITER = 100
 
 
 @dataclass
@@ -88,7 +89,8 @@ def describe_reports(results: list[dict[str, Any]]) -> str:
 def make_payments(options: argparse.Namespace, primary: Session) -> int:
     """Returns how many were acknowledged."""
     cluster = cluster_of(options.primary, [])
-    arguments = [f"--define=accounts={options.accounts}", f"--client={WRITERS}", "--jobs=2",
+    clients = max(LEAST_WRITERS, options.rate // RATE_FOR_EACH_WRITER)
+    arguments = [f"--define=accounts={options.accounts}", f"--client={clients}", "--jobs=2",
                  f"--time={options.seconds + 2}", f"--rate={options.rate}",
                  "--file=pipelined/pay.sql"]
     with (tempfile.TemporaryDirectory() as logs,
@@ -115,7 +117,7 @@ def pay(options: argparse.Namespace) -> int:
         arrived = f"SELECT count(*) FROM machines WHERE run = '{options.run}'"
         wait_for(lambda: value_of(primary, arrived) >= options.machines, "every machine is ready")
         print("tree before:", describe_tree(primary), flush=True)
-        transfers = data.count_rows(cluster, cluster.primary).transfers
+        transfers = data.count_rows(cluster, cluster.primary, above=options.accounts).transfers
         logged = data.log_position(cluster, cluster.primary)
         primary.execute("INSERT INTO runs VALUES (%s, %s)", [options.run, options.seconds])
         transfers += make_payments(options, primary)
@@ -126,9 +128,12 @@ def pay(options: argparse.Namespace) -> int:
         print("tree after:", describe_tree(primary))
     if measured := [each for each in results if "reports" in each]:
         print(describe_reports(measured))
-    problems = answers.broken_invariants(cluster, cluster.primary)
+    in_shares = options.accounts > MOST_ACCOUNTS_FOR_EACH_TO_READ
+    problems = (answers.check_in_ranges(cluster, options.accounts).problems if in_shares
+                else answers.broken_invariants(cluster, cluster.primary))
     problems += [text for each in results for text in each["problems"]]
     print(f"{sum(each['replicas'] for each in results)} replicas on {len(results)} machines were "
-          f"checked for every acknowledged payment and by check.sql: {len(problems)} problems",
-          *problems[:20], sep="\n")
+          f"checked for every acknowledged payment and "
+          f"{'each for a share of the books' if in_shares else 'by check.sql'}: {len(problems)} "
+          "problems", *problems[:20], sep="\n")
     return 1 if problems else 0

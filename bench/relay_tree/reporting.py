@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,17 +12,18 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from driver import answers, data, figures
+from driver import answers, books, data, figures
 from driver.clients import connected_client
-from driver.cluster import Cluster, Node, value_of
+from driver.cluster import USE_NO_OTHER_NODE, Cluster, Node, value_of
 from driver.pgbench import pgbench, read_logs, report_arguments
 from driver.recompute import ReportSampler
 from driver.usage import CpuMeter
 
-from .machine import cluster_of, local_replicas, wait_for
+from .machine import MOST_ACCOUNTS_FOR_EACH_TO_READ, cluster_of, local_replicas, wait_for
 
 BEAT_MS = 499  # Every machine's lag probe commits this often.
 CLIENT_NICENESS = 5  # That of a node's own queries.
+ACCOUNTS_IN_SHARE = 100_000
 
 
 def measure(cluster: Cluster, options: argparse.Namespace, seconds: int) -> dict[str, Any]:
@@ -35,6 +37,7 @@ def measure(cluster: Cluster, options: argparse.Namespace, seconds: int) -> dict
             "beat_ms": BEAT_MS}))
         os.nice(CLIENT_NICENESS)
         arguments = report_arguments(options.accounts, options.sessions, 1, seconds)
+        arguments += [f"--rate={options.report_rate}"] if options.report_rate else []
         reporters = [stack.enter_context(pgbench(cluster, node, logs / f"r{node.port}", arguments))
                      for node in cluster.replicas]
         start = time.time()
@@ -57,10 +60,27 @@ def measure(cluster: Cluster, options: argparse.Namespace, seconds: int) -> dict
             "problems": problems}
 
 
-def check(cluster: Cluster, transfers: int) -> list[str]:
+def compare_share(cluster: Cluster, node: Node, accounts: int) -> list[str]:
+    """The sums of some accounts and loaded transfers must be the primary's, which checks all."""
+    first = random.randrange(accounts - ACCOUNTS_IN_SHARE)
+    ids = f"id BETWEEN {first} AND {first + ACCOUNTS_IN_SHARE}"
+
+    def sums_on(any_node: Node) -> list[list[int]]:
+        with cluster.connect(any_node) as session:
+            session.execute(USE_NO_OTHER_NODE)
+            return [books.sums(session, query, ids, accounts)
+                    for query in (books.ACCOUNTS, books.TRANSFERS)]
+
+    return [] if sums_on(node) == sums_on(cluster.primary) else [f"{node} differs where {ids}"]
+
+
+def check(cluster: Cluster, accounts: int, transfers: int) -> list[str]:
+    """`transfers` counts those that were not loaded."""
     def problems_of(node: Node) -> list[str]:
-        found = data.count_rows(cluster, node).transfers
+        found = data.count_rows(cluster, node, above=accounts).transfers
         miscount = [f"{node} has {found} transfers, not {transfers}"] if found != transfers else []
+        if accounts > MOST_ACCOUNTS_FOR_EACH_TO_READ:
+            return miscount + compare_share(cluster, node, accounts)
         return miscount + answers.broken_invariants(cluster, node)
 
     with ThreadPoolExecutor(os.cpu_count()) as pool:
@@ -90,7 +110,7 @@ def report(options: argparse.Namespace) -> int:
         result = measure(cluster, options, seconds) if options.sessions else {"problems": []}
         transfers = wait_for(lambda: of_run("transfers"), "the run ends", poll_seconds=2)
         cluster = wait_until_level(options)
-        result["problems"] += check(cluster, transfers)
+        result["problems"] += check(cluster, options.accounts, transfers)
         result |= {"replicas": len(cluster.replicas), "cores": os.cpu_count()}
         primary.execute("UPDATE machines SET result = %s WHERE run = %s AND host = %s",
                         [json.dumps(result), options.run, options.host])
