@@ -36,6 +36,10 @@ void decompress(std::string_view compressed, char* to, std::size_t bytes) {
   CHECK(made == static_cast<int>(bytes), "a logged page does not decompress");
 }
 
+void write_fences(const Fences& fences, ByteWriter to) {
+  to.sized(fences.lower).fixed(fences.upper.has_value()).bytes(fences.upper.value_or(""));
+}
+
 void restore_node(ByteReader& arguments, char* page) {
   copy_bytes(arguments.sized(), page + NodeView::kTreeOffset);
   const std::size_t back_bytes = arguments.varint();
@@ -113,30 +117,61 @@ void PageChange::edit(Page page, Edit kind, const WriteArguments& write_argument
   apply(forest_, pages_[raw(page)].guard, kind, arguments_);
 }
 
-void PageChange::set_node(Page page, const NodeView& contents) {
+PageChange::Edit PageChange::describe_node(const NodeView& contents, std::string& arguments) const {
   if (contents.settled_below() == TxnId{} && forest_.log.version() >= kVersionOfTightLeaves) {
     const auto copy = std::make_unique_for_overwrite<PageBuffer>();
     std::memcpy(copy->bytes, contents.front().data() - NodeView::kTreeOffset, kPageBytes);
     Node marked(copy->bytes);
     marked.raise_settled(TxnId{1});
-    return set_node(page, marked);
+    return describe_node(marked, arguments);
   }
   if (contents.is_leaf() && contents.back().size() >= kShortestNodeToPack) {
-    std::string packed(contents.back().size(), '\0');
-    packed.resize(pack_node(contents.front().data() - NodeView::kTreeOffset, packed));
-    if (!packed.empty()) {
-      return edit(page, Edit::kSetPackedNode, [&](ByteWriter to) { to.bytes(packed); });
+    arguments.resize(contents.back().size());
+    arguments.resize(pack_node(contents.front().data() - NodeView::kTreeOffset, arguments));
+    if (!arguments.empty()) {
+      return Edit::kSetPackedNode;
     }
   }
-  edit(page, Edit::kSetNode, [&](ByteWriter to) {
-    to.sized(contents.front()).varint(contents.back().size()).bytes(compress(contents.back()));
-  });
+  arguments.clear();
+  ByteWriter(arguments)
+      .sized(contents.front())
+      .varint(contents.back().size())
+      .bytes(compress(contents.back()));
+  return Edit::kSetNode;
+}
+
+void PageChange::set_node(Page page, const NodeView& contents) {
+  std::string arguments;
+  const Edit kind = describe_node(contents, arguments);
+  edit(page, kind, [&](ByteWriter to) { to.bytes(arguments); });
 }
 
 void PageChange::refence(Page page, const Fences& fences) {
-  edit(page, Edit::kRefence, [&](ByteWriter to) {
-    to.sized(fences.lower).fixed(fences.upper.has_value()).bytes(fences.upper.value_or(""));
-  });
+  edit(page, Edit::kRefence, [&](ByteWriter to) { write_fences(fences, to); });
+}
+
+PageChange::Draft PageChange::draft_node(const NodeView& contents) const {
+  Draft draft;
+  draft.kind_ = describe_node(contents, draft.arguments_);
+  std::memset(draft.result_->bytes, 0, kPageBytes);
+  apply_in_place(draft.result_->bytes, draft.kind_, draft.arguments_);
+  return draft;
+}
+
+PageChange::Draft PageChange::draft_fences(Page page, const Fences& fences) const {
+  Draft draft;
+  draft.kind_ = Edit::kRefence;
+  write_fences(fences, ByteWriter(draft.arguments_));
+  std::memcpy(draft.result_->bytes, data(page), kPageBytes);
+  apply_in_place(draft.result_->bytes, draft.kind_, draft.arguments_);
+  return draft;
+}
+
+void PageChange::make(Page page, const Draft& draft) {
+  packed_.reset();
+  ByteWriter(edits_).fixed(page).fixed(draft.kind_).sized(draft.arguments_);
+  std::memcpy(pages_[raw(page)].guard.data() + pages::kPageHeaderBytes,
+              draft.result_->bytes + pages::kPageHeaderBytes, kPageBytes - pages::kPageHeaderBytes);
 }
 
 void PageChange::insert(Page page, int slot, std::string_view key, std::string_view payload) {

@@ -11,6 +11,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -31,8 +32,19 @@ inline void add_to_run(int slot, const Entry& entry, std::string& run) {
 
 // Each edit changes its page at once. Once one has been made, commit() must follow.
 class PageChange {
+  enum class Edit : std::uint8_t;
+
  public:
   enum class Page : std::uint8_t {};  // One of this change's pages.
+
+  // An edit that has been worked out on a copy, so that making it is quick. That is for a change
+  // which will latch a page map, since every other split then waits.
+  class Draft {
+    friend class PageChange;
+    Edit kind_{};
+    std::string arguments_;
+    std::unique_ptr<PageBuffer> result_ = std::make_unique_for_overwrite<PageBuffer>();
+  };
 
   explicit PageChange(Forest& forest) : forest_(forest) {}
   PageChange(const PageChange&) = delete;
@@ -63,6 +75,13 @@ class PageChange {
   void set_bytes(Page page, std::size_t offset, std::string_view bytes);
   // Leaves a page of no tree, which takes no disk space.
   void clear(Page page);
+
+  // As set_node(), for a fresh page that is no root. It changes nothing yet.
+  Draft draft_node(const NodeView& contents) const;
+  // As refence(), likewise. The page must not change before make().
+  Draft draft_fences(Page page, const Fences& fences) const;
+  // Makes that edit.
+  void make(Page page, const Draft& draft);
 
   // Logs the edits and releases the pages.
   Lsn commit();
@@ -104,6 +123,8 @@ class PageChange {
   static bool sets_node(Edit kind) {
     return kind == Edit::kSetNode || kind == Edit::kSetPackedNode;
   }
+  // Replaces `arguments` with those of the edit that sets a node.
+  Edit describe_node(const NodeView& contents, std::string& arguments) const;
   static NamedPages read_page_list(ByteReader& record);
 
   template <typename WriteArguments>

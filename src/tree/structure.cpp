@@ -117,10 +117,13 @@ void try_add_neighbour(Forest& forest, TreeId tree, std::string_view key, int le
       if (parent_needs <= change.node(*parent).free_bytes()) {
         const bool is_rising = level == 0 && path->slot_in_parent >= kLeavesInSmallTree &&
                                4 * right->count() <= change.node(*node).count();
+        const PageChange::Draft new_node = change.draft_node(*right);
+        const PageChange::Draft rest =
+            change.draft_fences(*node, {change.node(*node).fences().lower, separator});
         const Page added = is_rising ? allocate_after(forest, change, change.id(*node))
                                      : allocate_page(forest, change);
-        change.set_node(added, *right);
-        change.refence(*node, {change.node(*node).fences().lower, separator});
+        change.make(added, new_node);
+        change.make(*node, rest);
         change.insert(*parent, path->slot_in_parent + 1, separator, as_payload(change.id(added)));
         change.commit();
         return;
