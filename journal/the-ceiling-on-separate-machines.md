@@ -9,3 +9,7 @@ the primary, two voters, the eight page servers that two copies need, and a mach
 ## Second question
 
 Does the night at ten times the memory, with full copies and TLS, now hold 40,000? It last ran at 30,000. The same machines answer that, without the page servers.
+
+## Third question
+
+Replay, loans and splits have all been made cheaper since the first answer. What is the night's p99 at 100 GB now, beside the probe's on the same machines? That takes all 22 again.

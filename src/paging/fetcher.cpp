@@ -28,6 +28,10 @@ constexpr Duration kLatestHedge = 100ms;
 constexpr Duration kLatestHedgeOfScan = 1s;
 constexpr Duration kLongestWaitForProven = 1s;  // Before a hedge to one that has not caught up.
 constexpr Duration kWaitBeforeReserve = 500ms;
+// Two copies that are both slow, and still report, are most likely busy. If a replica asked more,
+// each question would soon go to every lender, and then to those that commits wait for.
+constexpr Duration kWaitForBusyCopies = 5s;
+constexpr Duration kLongestQuietOfBusyCopy = 1s;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kLongestAbsence = 5s;
 constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
@@ -302,6 +306,11 @@ bool Fetcher::is_damaged_everywhere(const Job& job) const {
 }
 
 void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
+  const auto awake = std::ranges::count_if(
+      job->asked, [&](const Peer* peer) { return now < peer->heard + kLongestQuietOfBusyCopy; });
+  if (!urgent_ && awake >= 2 && now < job->began + (awake - 1) * kWaitForBusyCopies) {
+    return look_again_at(job, now + kLatestHedge);
+  }
   Peer* peer = choose(*job, now);
   if (now >= job->began + kWaitBeforeReserve || (peer != nullptr && peer->is_reserve)) {
     needed_reserve_ = now;

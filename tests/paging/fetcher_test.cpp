@@ -135,6 +135,25 @@ TEST_F(Fetching, AReserveIsAskedOnlyForWhatTheOthersDoNotGive) {
   EXPECT_GE(fetcher_.last_need_of_reserve(), asked + 500ms);
 }
 
+TEST_F(Fetching, TwoBusyCopiesAreAwaitedBeforeOthersAreTroubled) {
+  const std::array<FakeLender, 3> busy{
+      {{"first", std::nullopt}, {"second", std::nullopt}, {"third", std::nullopt}}};
+  const FakeLender reserve("reserve", Answer::Kind::kPage);
+  Contact last = reserve.contact();
+  last.is_reserve = true;
+  const Deadline began = Clock::now();
+  connect({busy[0].contact(), busy[1].contact(), busy[2].contact(), last});
+  std::jthread reader([&] { EXPECT_EQ(fetch(PageId{0}), "reserve"); });
+  std::this_thread::sleep_for(600ms);
+  const int asked = busy[0].questions() + busy[1].questions() + busy[2].questions();
+  const Deadline needed_reserve = fetcher_.last_need_of_reserve();
+  if (Clock::now() < began + 1s) {  // Or a stalled test could make them look silent.
+    EXPECT_LE(asked, 2);
+    EXPECT_LT(needed_reserve, began);
+  }
+  connect({busy[0].contact(), last});
+}
+
 TEST_F(Fetching, ARestartEndsNoStallUntilTheServerIsLevel) {
   const FakeLender lender("looping", Answer::Kind::kPage);
   Contact contact = lender.contact();
