@@ -63,6 +63,15 @@ class Planner {
     }
   }
 
+  // Has each server that is current start from what it has, whatever it was told to fetch.
+  void forget_moves() {
+    for (const Member& each : members_) {
+      if (each.report) {
+        each.server.wanted = each.server.held - each.server.spare;
+      }
+    }
+  }
+
   void run() {
     for (unsigned shard = 0; shard < kShards; ++shard) {
       spread_out(shard);
@@ -260,6 +269,20 @@ class Planner {
   std::vector<Member> members_;
 };
 
+// Whether `one` has as many copies in the end as `other`, and makes fewer.
+bool is_cheaper(const Placement& one, const Placement& other) {
+  const auto total = [](const Placement& of) {
+    unsigned wanted = 0;
+    unsigned to_make = 0;
+    for (const Server& server : of.servers) {
+      wanted += count(server.wanted);
+      to_make += count(server.wanted - server.held);
+    }
+    return std::pair(wanted, to_make);
+  };
+  return total(one).first >= total(other).first && total(one).second < total(other).second;
+}
+
 }  // namespace
 
 const Server* Placement::find(const std::string& name) const {
@@ -300,6 +323,14 @@ Placement bring_back(Placement known, const Placement& older) {
 Placement plan(const Placement& placement, const Sightings& seen, unsigned copies, LogSpan log) {
   Placement next = placement;
   Planner(next, seen, copies, log).run();
+  // Servers that were away may have returned, with shards that others have since been told to copy.
+  Placement afresh = placement;
+  Planner planner(afresh, seen, copies, log);
+  planner.forget_moves();
+  planner.run();
+  if (is_cheaper(afresh, next)) {
+    next = std::move(afresh);
+  }
   const auto directions = [](const Server& of) { return std::pair(of.wanted, of.spare); };
   if (!std::ranges::equal(next.servers, placement.servers, {}, directions, directions)) {
     ++next.version;

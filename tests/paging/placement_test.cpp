@@ -102,6 +102,34 @@ TEST_F(Placing, CopiesAreOnDifferentHostsInEvenShares) {
   }
 }
 
+TEST_F(Placing, ServersThatAreAllLateAndReturnOneByOneCopyNothing) {
+  for (int number = 0; number < 19; ++number) {
+    add(std::to_string(number), std::to_string(number), ShardSet::kAll);
+  }
+  settle();
+  for (auto& [name, sighting] : seen_) {
+    sighting.stalled = 11s;
+    sighting.report->replayed = Lsn{raw(kNow) - 1};
+  }
+  replan();
+  for (auto& [name, sighting] : seen_) {
+    sighting.stalled = 0s;
+    sighting.report->replayed = kNow;
+    replan();
+  }
+  EXPECT_EQ(settle(), 0);
+}
+
+TEST_F(Placing, ALostServerAmongManyCostsLittleMoreThanItsOwnShards) {
+  for (int number = 0; number < 19; ++number) {
+    add(std::to_string(number), std::to_string(number), ShardSet::kAll);
+  }
+  settle();
+  const unsigned lost = count(report("7").held);
+  silence("7", 11s);
+  EXPECT_LE(settle(), lost + 1);
+}
+
 TEST_F(Placing, ACopyWithAHoleIsNoProtection) {
   for (const char* name : {"a", "b"}) {
     add(name, name, ShardSet::kAll);
