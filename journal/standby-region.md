@@ -56,6 +56,22 @@ Four kinds of false alarm were the simulation's own. Three compared a deposed pr
 A primary that merely did not serve would be taken for stalled, and be replaced every 5 s. In a few hours that would use up the thousand epochs that a forced promotion skips. So a shut region holds no election.
 A voter's own 15 s are renewed only by a working primary or by the partner. Its word to the others lasts half a second and is not passed on, or two voters would keep each other open for ever.
 
+## Measured
+
+`bench/time_regions.py --accounts 300000 --seconds 7`, alternately with and without `--alone`, in one `bench_run`. Both regions and the clients share 32 AMD EPYC cores and one disk, with 70 ms between the regions.
+
+| | Run 1 | Run 2 | Run 3 | Must | Goal |
+|---|---|---|---|---|---|
+| Lag, p99, ms | 45 | 46 | 48 | 250 | 100 |
+| The pause in a switch there, s | 1.15 | 0.97 | 0.81 | 5 | 1 |
+| And back, s | 0.90 | 0.89 | 1.03 | 5 | 1 |
+| A forced promotion, s | 0.62 | 0.57 | 0.73 | 10 | 3 |
+| The most commits a second: alone, then with a standby | 97,678, 95,781 | 103,824, 95,688 | 92,327, 88,209 | 5% less | |
+| Their p99 at 40,000 a second, ms: the same | 3.37, 3.69 | 3.29, 3.59 | 3.69, 4.39 | 5% more | |
+
+Lag cannot be under the 35 ms of one crossing. **The cost in p99 is missed:** 9 to 19%. The rate is 2 to 8% lower, which is within the spread of the runs alone.
+The standby's three nodes replay and sync on the primary's cores and disk here, so they may be the cause. That is a guess: it takes a run with each region on its own machines. No larger size was timed.
+
 ## Not built
 
 - Page servers. A copy needs a node with every page, and each region would need a placement of its own.
