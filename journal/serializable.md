@@ -105,7 +105,7 @@ Needless conflicts came from reading ahead. A packed leaf came whole as columns 
 
 ## Each protection removed once
 
-One build had a switch for each line. The figures are how many of the 17 themes of `tests/history/test_schedules.py` failed, at 400 transactions each.
+One build had a switch for each line. The figures are how many of the 17 themes of `tests/history/test_serial_schedules.py` failed, at 400 transactions each.
 
 | Removed | Themes | `test_serializable.py` |
 |---|---|---|
@@ -120,7 +120,8 @@ One build had a switch for each line. The figures are how many of the 17 themes 
 | The check before a snapshot moves | 17 | Fails |
 | Keys of other levels' writers, of erases, or of inserts | 14, 10, 16 | Fails |
 | Keys of a long run of inserts | 0 | Fails, with a line that was added for it |
-| The scan of `SKIP LOCKED`, or the check under the mutex | 0 | Passes |
+| The scan of `SKIP LOCKED` | 0 | Passes. `serializable.case` fails |
+| The check under the mutex | 0 | Passes. `tests/txn/serializable_test.cpp` fails |
 
 ## Not done
 
@@ -128,4 +129,5 @@ One build had a switch for each line. The figures are how many of the 17 themes 
 - A full scan conflicts with any change to its table. Testing the changed rows against the scan's condition would spare most of those, but needs their values as well as their keys.
 - A deferrable key that was taken twice for a while conflicts with the transaction that frees it.
 - The interactive night is at 0.85 to 0.91, and no one function stands out in its profile. The ledger was not timed beyond memory.
+- The protections were not removed under the history checker's faults, but only under the generated schedules.
 - Nothing counts retries or conflicts for an operator.
