@@ -115,7 +115,7 @@ A start still reads every journal, and full queues at 740 GB have 32 GB of those
 |---|---|
 | **Stream them on up to 32 threads, each of which takes memory a slab at a time** | Kept. An eighth of that size took 2.7 s and 14 s of CPU. The old way was not timed |
 | Load a slice's journal when it is first needed | Not built. The node would open in a second, but recovery and the first requests touch every slice, and would wait for as long |
-| An index from page to journal item | Not built. It would serve at once, at several reads for each miss. It needs a new format, and is the way to 5 s |
+| An index from page to journal item | Not built. It would serve at once, at several reads for each miss. It needs a new format, and is the way to 5 s. [Bundles](stored-queues.md) later did this at one more read |
 | Smaller queues | A quarter of the size would nearly quadruple page writes |
 
 ## Log for a member that is away
