@@ -1,6 +1,6 @@
 # Repair under load, and a restart of everything
 
-Both were timed with `bench/run_peak.py --disk-reads 3000 --accounts 2000000 --replica-memory 128MB`, three times in turn with dba5cdf4, beside other clusters on one machine. Neither has reached its target.
+Both were timed with `bench/run_peak.py --disk-reads 3000 --accounts 2000000 --replica-memory 128MB`, three times in turn with dba5cdf4, beside other clusters on one machine. Neither reached its target then. The restart has since been rebuilt, and counted but not timed.
 
 ## Repair gives way
 
@@ -36,10 +36,37 @@ With `--cases power-cut --memory 256MB --rate 30000 --load-seconds 40`, no commi
 The older code took 1.9 s, but that is no fair match. Its check took 0.44 s, so it had under a quarter of the log to replay. Both were overloaded, and we think that it had made far fewer payments. We did not count them.
 By the audit, it takes 12.9 s when it has a whole turn to replay.
 
-Nothing was built for this. The time still grows with memory, up to a turn of 1 GiB, and with the journals. These would have to come together:
+### Where it went
 
-| Step | What it needs |
+`bench/time_restart.py` kills a standalone node with the same accounts and memory, and counts. We had taken the 6.5 s for replay's own speed, and for the log's second reading. It was neither.
+
+| Change, each on top of the last | Log replayed | Reads | MB read | Pages merged | CPU, s |
+|---|---|---|---|---|---|
+| Before, twice | A turn of 256 MiB | 26,200, 29,600 | 1,175, 1,016 | 47,700, 45,800 | 13.7, 12.4 |
+| No merging of long queues in recovery, and merged pages stay while there is room | The same | 25,400 | 1,153 | 46,400 | 16.3 |
+| A shorter turn | 128 MiB | 22,500 | 739 | 22,800 | 11.3 |
+| | 64 MiB | 12,100 | 385 | 12,000 | 6.0 |
+| Queues may take half of the pool, and checked log is kept, twice | About 70 MiB | 3,000, 4,100 | 318, 330 | 0, 740 | 5.7, 7.1 |
+| A queue's last position is remembered | The same | | | | 1.9, by `perf`, from 6.4 |
+
+The machine had five times as many threads to run as cores, so CPU is high throughout. The bytes include the log's mirror, which a voter lacks. The data grew between the first rows.
+
+**The queues are always full at a crash,** since merging begins only then. So all that recovery adds had to be merged, at 3,000 reads a second, and holding back the long queues gained nothing by itself.
+Recovery now borrows from a cache that is empty anyway, and a turn is at most half of the pool, so that its changes fit. Spilling to [bundles](stored-queues.md) lost on paper: a turn gives each page of
+accounts as much as its piece holds.
+
+**Two thirds of the CPU went into asking whether a change was in its queue already.** That copied the whole queue, of up to 60 kB, for each change. Nobody had profiled a recovery whose journal was long.
+
+| Also considered | Verdict |
 |---|---|
-| Check the log while it is replayed | A voter would offer a log before it knows that it is whole. Damage found later must then be remembered, or it would win and stop in every election |
-| End a voter's turn by what replay would cost, in bytes and in pages to read | On such a disk, about a third of the shortest turn now. That multiplies a checkpoint's writes, which the night's tail is sensitive to, so it needs the night run both ways |
-| An index from page to journal item | A new format ([terabytes](terabytes.md)) |
+| Check only the log's last second, and leave the rest to replay | Rejected. A voter would offer a log before it knows that it is whole, and could win an election with it |
+| Replay before the folder counts as open | Rejected. Replay may wait for room or for peers, and a voter could save nothing meanwhile |
+| **Keep what the check has read, up to a third of the pool's size** | Kept. Sessions are not using their share of memory then |
+
+### What short turns cost
+
+Only nodes that commits wait for take them, of at most 192 MiB. The cached night (`--accounts 3000000 --memory 4GB`) then writes 540 bytes of checkpoints for a transaction, and 265 just after a restart. With turns of 1 GiB
+an earlier run wrote about 125. That is up to 17 MB a second more on each of three nodes, which a night on one disk may feel. **It has not been run both ways.** Such a node still gives way while syncs are slow.
+Beyond memory it should cost nothing, by arithmetic: with Zipf's law, the pages that a turn fills are in proportion to its length.
+
+With that turn a restart read 560 and 640 MB, nearly half of it the mirror, and took 5.7 and 6.7 s of CPU on the same crowded machine. So the goal of 3 s is for small nodes only.

@@ -38,8 +38,12 @@ void ChunkPool::fit_to(std::uint64_t stored_pages, Recovering recovering) {
       std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes, least, most);
   bytes_for_a_page_ = stored_pages == 0 ? 0 : usual * kPageBytes / stored_pages;
   const std::scoped_lock lock(lock_);
-  if (recovering == Recovering::kYes && first_extra_slab_ == kNoExtraSlabs) {
-    first_extra_slab_ = std::max(usual + usual / kSlackDivisor, count_slabs());
+  if (first_extra_slab_ == kNoExtraSlabs) {
+    first_extra_slab_ = usual + usual / kSlackDivisor;
+    used_extra_ = (count_slabs() - std::min(count_slabs(), first_extra_slab_)) * kChunksInSlab;
+    for (ChunkId unsorted = std::exchange(free_, ChunkId::kNone); unsorted != ChunkId::kNone;) {
+      move_to_free_list(unsorted);
+    }
   }
   const auto in_use =
       static_cast<std::size_t>(static_cast<double>(used_bytes()) / kFullnessInFall) / kPageBytes;
@@ -89,6 +93,7 @@ ChunkId ChunkPool::take_slab() {
   }
   const std::size_t slab = add_slab(frame);
   used_ += kChunksInSlab;
+  used_extra_ += slab < first_extra_slab_ ? 0 : kChunksInSlab;
   lock.unlock();
   return link_slab(slab, ChunkId::kNone);
 }
@@ -122,33 +127,25 @@ void ChunkPool::free(ChunkId& newest, std::size_t count) {
   if (count == 0) {
     return;
   }
-  struct Freed {
-    ChunkId first = ChunkId::kNone;
-    Chunk* last = nullptr;
-    std::size_t count = 0;
-  } usual, extra;
-  const std::size_t first_extra_slab = first_extra_slab_.load(std::memory_order_relaxed);
-  for (std::size_t each = 0; each < count; ++each) {
-    Freed& freed = (raw(newest) - 1) / kChunksInSlab < first_extra_slab ? usual : extra;
-    Chunk& chunk = (*this)[newest];
-    freed.last = freed.count++ == 0 ? &chunk : freed.last;
-    newest = std::exchange(chunk.older, std::exchange(freed.first, newest));
-  }
   const std::scoped_lock lock(lock_);
-  for (const auto& [freed, list] : {std::pair(&usual, &free_), std::pair(&extra, &free_extra_)}) {
-    if (freed->count > 0) {
-      freed->last->older = std::exchange(*list, freed->first);
-    }
+  for (std::size_t each = 0; each < count; ++each) {
+    move_to_free_list(newest);
   }
-  used_extra_ -= extra.count;
   used_.store(used_.load(std::memory_order_relaxed) - count, std::memory_order_relaxed);
+}
+
+void ChunkPool::move_to_free_list(ChunkId& first) {
+  const bool is_extra = (raw(first) - 1) / kChunksInSlab >= first_extra_slab_;
+  used_extra_ -= is_extra ? 1 : 0;
+  const ChunkId freed = first;
+  first = std::exchange((*this)[freed].older, std::exchange(is_extra ? free_extra_ : free_, freed));
 }
 
 bool ChunkPool::wants_extra_chunks_back() const {
   const std::scoped_lock lock(lock_);
   const std::size_t others = first_extra_slab_;
   return count_slabs() > others && count_slabs() - others > others / kSlackDivisor &&
-         forced_.empty() && allowed_slabs_ <= others && used_bytes() <= allowed_slabs_ * kPageBytes;
+         allowed_slabs_ <= others && used_bytes() <= allowed_slabs_ * kPageBytes;
 }
 
 void ChunkPool::shrink() {
@@ -159,9 +156,14 @@ void ChunkPool::shrink() {
     }
     forced_.clear();
     free_ = free_extra_ = ChunkId::kNone;
-  } else if (used_extra_ == 0 && forced_.empty() && allowed_slabs_ <= first_extra_slab_) {
-    for (; borrowed_.size() > first_extra_slab_; borrowed_.pop_back()) {
-      frames_->give_back(*borrowed_.back());
+  } else if (used_extra_ == 0 && allowed_slabs_ <= first_extra_slab_) {
+    while (count_slabs() > first_extra_slab_) {
+      if (!forced_.empty() && slabs_[count_slabs() - 1] == forced_.back().data()) {
+        forced_.pop_back();
+      } else {
+        frames_->give_back(*borrowed_.back());
+        borrowed_.pop_back();
+      }
     }
     free_extra_ = ChunkId::kNone;
   }

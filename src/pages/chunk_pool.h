@@ -3,8 +3,9 @@
 // It is borrowed from the buffer pool a frame at a time, so queues count against the node's memory,
 // and a node that queues nothing has all of it for pages.
 //
-// Recovery may borrow more, since its cache is empty and it should read no page. Those *extra*
-// chunks are handed out last, so that they can be emptied and given back.
+// A start may take more than the limit: for the queues that it finds, and for recovery, whose cache
+// is empty and which should read no page. Those *extra* chunks are handed out last, so that they
+// can be emptied and given back.
 #pragma once
 
 #include <algorithm>
@@ -81,6 +82,8 @@ class ChunkPool {
   // In the frame, or without one on the heap. Returns its number.
   std::size_t add_slab(Frame* frame) REQUIRES_LOCK(lock_);
   ChunkId link_slab(std::size_t slab, ChunkId older) const;
+  // Takes the first chunk off a chain.
+  void move_to_free_list(ChunkId& first) REQUIRES_LOCK(lock_);
   std::size_t count_slabs() const REQUIRES_SHARED_LOCK(lock_) {
     return borrowed_.size() + forced_.size();
   }
@@ -93,16 +96,14 @@ class ChunkPool {
   const io::Mapping slab_memory_;
   Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.
 
-  static constexpr std::size_t kNoExtraSlabs = SIZE_MAX;
-  // It is set only past the last slab, so no chunk that is in use changes its kind.
-  std::atomic<std::size_t> first_extra_slab_ = kNoExtraSlabs;
-
   alignas(kCacheLineBytes) mutable SpinLock lock_;
   std::deque<Frame*> borrowed_ GUARDED_BY_LOCK(lock_);
   std::deque<Slab> forced_ GUARDED_BY_LOCK(lock_);
   ChunkId free_ GUARDED_BY_LOCK(lock_) = ChunkId::kNone;
   ChunkId free_extra_ GUARDED_BY_LOCK(lock_) = ChunkId::kNone;
   std::size_t used_extra_ GUARDED_BY_LOCK(lock_) = 0;
+  static constexpr std::size_t kNoExtraSlabs = SIZE_MAX;  // Until the limit is first set.
+  std::size_t first_extra_slab_ GUARDED_BY_LOCK(lock_) = kNoExtraSlabs;
   std::atomic<std::size_t> used_ = 0;
 };
 

@@ -63,25 +63,31 @@ TEST(ChunkPool, TakesLeastOfAPoolThatTheDataHasJustOutgrown) {
   EXPECT_EQ(share_with(64), 1.0 / 2);
 }
 
-TEST(ChangeQueues, TheExtraMemoryOfRecoveryIsGivenBackWhileQueuesRemain) {
+class ExtraChunks : public testing::TestWithParam<ChunkPool::Force> {};
+
+// They are taken by recovery, or are forced in before there is a limit, as a start's queues are.
+TEST_P(ExtraChunks, AreGivenBackWhileQueuesRemain) {
   constexpr std::size_t kPages = 4096;
   Frames frames(4096);
   ChunkPool chunks(&frames);
   ChangeQueues queues(chunks, kPages);
   const std::size_t free_at_first = frames.free_count();
-  chunks.fit_to(kPages, ChunkPool::Recovering::kYes);
+  const bool is_forced = GetParam() == ChunkPool::Force::kYes;
+  if (!is_forced) {
+    chunks.fit_to(kPages, ChunkPool::Recovering::kYes);
+  }
   std::vector<std::string> lists(kPages);
   std::uint64_t step = 0;
-  for (std::string list; chunks.fullness() < 0.9; list.clear()) {
+  for (std::string list; chunks.fullness() < (is_forced ? 2.2 : 0.9); list.clear()) {
     ++step;
     add_change(Lsn{step}, std::string(100, static_cast<char>(step)), list);
-    ASSERT_TRUE(queues.add(step % kPages, list, ChunkPool::Force::kNo));
+    ASSERT_TRUE(queues.add(step % kPages, list, GetParam()));
     lists[step % kPages] += list;
   }
   const std::size_t borrowed = free_at_first - frames.free_count();
   for (std::size_t page = 0; page < kPages; ++page) {
     chunks.fit_to(kPages);
-    ASSERT_LT(chunks.fullness(), 0.97);
+    ASSERT_TRUE(is_forced || chunks.fullness() < 0.97);
     if (page % 3 != 0) {
       queues.clear(page);
       lists[page].clear();
@@ -105,6 +111,9 @@ TEST(ChangeQueues, TheExtraMemoryOfRecoveryIsGivenBackWhileQueuesRemain) {
     ASSERT_TRUE(found == lists[page]) << page;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Both, ExtraChunks,
+                         testing::Values(ChunkPool::Force::kNo, ChunkPool::Force::kYes));
 
 }  // namespace
 }  // namespace baton::pages
