@@ -88,7 +88,7 @@ TEST_P(ExtraChunks, AreGivenBackWhileQueuesRemain) {
   for (std::size_t page = 0; page < kPages; ++page) {
     chunks.fit_to(kPages);
     ASSERT_TRUE(is_forced || chunks.fullness() < 0.97);
-    if (page % 3 != 0) {
+    if (page / ChangeQueues::kGroupPages % 3 != 0) {
       queues.clear(page);
       lists[page].clear();
     }
