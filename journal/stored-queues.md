@@ -50,3 +50,23 @@ Counts for each of the ledger's payments, pipelined, with 100 MB and 5 to 7 mill
 | A million payments later | 17.2, 18.5, 20.4 | 3.2 to 4.5 | 6.5 | 4.3 to 4.6 | 5.0 and 3.2 |
 
 The rest is mostly journals. The last row had outgrown its memory by half as much again, and all its pages reached 2 kB at about the same time. A short run flatters spilling, as it once did queues.
+
+Groups were first spilled once they had the mean. They now go by the square of what they free over what they rewrite, which is best on paper. That was not measured by itself.
+
+Then came [filters](key-filters.md) and a table in order of insertion, so these cannot be set beside the rows above:
+
+| | kB written | Pages | Bundles | The log and its mirror | Pages and pieces read |
+|---|---|---|---|---|---|
+| After a start with too many queues, where nothing was spilled | 24.7, 26.6, 26.9 | 11 to 12 | 0 | 3.4 to 3.9 | 8.9 to 10.1 |
+| The same start, once their memory is given back; young bundles | 9.2, 9.1, 9.3 | 0.9 | 1.5 to 2.1 | 4.6 to 5.4 | 2.7 and 2.3 |
+
+In the first of those, the queues kept half of the pool, and filters took a sixth. We infer that the cache that was left missed so often that a second read never seemed to pay. The data had grown
+between the two. About 9 kB of the first row's writes were not traced.
+
+`maps_bench --slices 12 --queued 256` had 225 MB of queues. A start read 380 MB and took 1.35 s of CPU without bundles, and 19 MB and 0.12 s with them. By arithmetic that is 7 GB at 3 TB.
+
+## Left
+
+- Spilling trades writes for reads. The ledger's target of 4 reads is missed if pieces count, and `bench/run_ledger.py` counts them.
+- The night has not been timed with bundles. After a start, its misses read twice until the bundles are back in memory.
+- An incremental backup must read each page whose queue is spilled.
