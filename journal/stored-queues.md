@@ -59,14 +59,19 @@ Then came [filters](key-filters.md) and a table in order of insertion, so these 
 |---|---|---|---|---|---|
 | After a start with too many queues, where nothing was spilled | 24.7, 26.6, 26.9 | 11 to 12 | 0 | 3.4 to 3.9 | 8.9 to 10.1 |
 | The same start, once their memory is given back; young bundles | 9.2, 9.1, 9.3 | 0.9 | 1.5 to 2.1 | 4.6 to 5.4 | 2.7 and 2.3 |
+| 800,000 payments later, with merging under way and about half as much data again as forty times | 14.0, 13.8, 13.4 | 1.8 to 2.8 | 4.5 to 4.9 | 4.0 to 4.5 | 3.6 and 2.8 |
 
 In the first of those, the queues kept half of the pool, and filters took a sixth. We infer that the cache that was left missed so often that a second read never seemed to pay. The data had grown
 between the two. About 9 kB of the first row's writes were not traced.
 
 `maps_bench --slices 12 --queued 256` had 225 MB of queues. A start read 380 MB and took 1.35 s of CPU without bundles, and 19 MB and 0.12 s with them. By arithmetic that is 7 GB at 3 TB.
 
+Each of these made a test of `bundle_test.cpp` fail: applying a piece whatever page it names, a hash without the bundle's seed, keeping a bundle whose page was written meanwhile, freeing a replaced one at once, and
+leaving the piece out.
+
 ## Left
 
+- The target of 10 kB holds only while bundles are young. The log and its mirror take over 4, and journals about 2.
 - Spilling trades writes for reads. The ledger's target of 4 reads is missed if pieces count, and `bench/run_ledger.py` counts them.
 - The night has not been timed with bundles. After a start, its misses read twice until the bundles are back in memory.
 - An incremental backup must read each page whose queue is spilled.
