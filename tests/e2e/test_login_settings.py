@@ -146,7 +146,7 @@ def test_a_move_carries_them_from_wherever_they_are_set(postgres: Session, stand
         set_for_server(postgres, name, value)
     postgres.execute("""CREATE USER ann PASSWORD 'secret'; ALTER ROLE ALL SET search_path = a;
         ALTER ROLE ALL SET lock_timeout = '5s'; ALTER ROLE ann SET app.tenant = 8;
-        ALTER ROLE ann SET default_transaction_isolation = 'repeatable read';
+        ALTER DATABASE postgres SET default_transaction_isolation = 'repeatable read';
         ALTER DATABASE template1 SET bytea_output = escape;
         ALTER ROLE ann IN DATABASE postgres SET app.tenant = 9;
         CREATE USER bob PASSWORD 'secret'""")

@@ -146,12 +146,13 @@ TEST_F(StoredPages, AMissingLogIsRefused) {
 
 TEST_F(StoredPages, ANewerFormatIsRefusedUntouched) {
   for (const std::string& file : {slice, std::string("/node/checkpoint")}) {
-    change_version(disk, file, +2);  // With no bundles, a checkpoint is of the last but one.
+    const int step = file == slice ? 1 : 2;  // With no bundles, a checkpoint has the last but one.
+    change_version(disk, file, step);
     disk.plan_power_cut(0, 0);
     EXPECT_THAT([&] { open(); }, throws_state(sqlstate::kFeatureNotSupported));
     EXPECT_FALSE(disk.power_was_cut()) << "something was written";
     disk.plan_power_cut(-1, 0);
-    change_version(disk, file, -2);
+    change_version(disk, file, -step);
   }
   EXPECT_NO_THROW(open());
 }

@@ -266,7 +266,8 @@ void World::connect(Machine& follower, Machine& primary) {
                   const KnownPast own{.history = history_of(follower.log),
                                       .saved = position(process.saved)};
                   const Fate fate = fate_of({.own = own, .other = other}).fate;
-                  if (fate == Fate::kSetAside) {
+                  // Only a forced promotion gives up saved log.
+                  if (fate == Fate::kSetAside && !other.losses.empty()) {
                     follower.log.clear();
                     process.session = follower.durable = process.saved = process.replayed = 0;
                     process.trusted = process.intact = process.readable = false;
