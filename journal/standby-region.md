@@ -73,17 +73,10 @@ Both regions and the clients share 32 AMD EPYC cores and one disk, with 70 ms be
 Lag cannot be under the 35 ms of one crossing. **The cost in p99 is missed:** 9 to 19%. The rate is 2 to 8% lower, which is within the spread of the runs alone.
 The standby's three nodes replay and sync on the primary's cores and disk here, so they may be the cause. That is a guess: it takes a run with each region on its own machines. No larger size was timed.
 
-## Found, and not fixed
+## Found by a tester
 
-A tester found both in the day's last minutes, with real clusters. Neither has a test in the repository yet.
-
-**Two forced promotions can repeat sequence values.** West is forced while east is cut off and still writing. East stands down, west is lost before east has its copy, and east is forced from its old log.
-All 1,000 `serial` values that west had given were given again, in three runs of three. `past_a_loss` counts its margin for an earlier recovery from the last surviving commit, which here is later than that recovery.
-The time that `promote` prints is too late for the same reason. If east writes nothing while it is cut off, all is well.
-An untried fix: a region whose log has no epoch of the turn that it stood down for counts two losses, and says that all since that promotion is given up.
-
-**There may be no way back after the old region has lost its etcd.** `baton recover --trust` skips 1,000 to 3,000 epochs at random, and standing down keeps that as the standby's epoch.
-In three runs of four it was above the partner's, so `promote` refused. `recover` also exits 1 after 30 s, since it waits for a primary, and the record keeps a low cluster version.
+With real clusters: [two forced promotions repeated sequence values](bugs/second-forced-promotion-repeats-sequences.md), and there was
+[no way back after the old region lost its etcd](bugs/no-way-back-after-a-lost-etcd.md). The simulation has neither sequences nor a record that is made again in a region.
 
 ## Not built
 

@@ -27,10 +27,11 @@ namespace baton::cluster {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnprovenStart, epoch, from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, in, out)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rival, turn, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Forcing, epoch, since)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Rival, turn, epoch, forcing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Partner, name, etcd)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Region, part, turn, partner, partners_epoch, handed,
-                                                lease_ms, is_leased)
+                                                lease_ms, is_leased, forcing)
 // etcd may hold these two as an earlier release wrote them, with fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
                                                 voters, vouched, generation, spent, id_lead,

@@ -95,12 +95,17 @@ class PlannedSwitch {
   }
 
   // The voters that could be elected at once, by the names that the partner knows them by.
-  cluster::Names await_ready_voters(const RegistryContents& own, const cluster::Member& primary) {
+  cluster::Names await_ready_voters(const RegistryContents& own, const Record& partners,
+                                    const cluster::Member& primary) {
     const cluster::Names& voters = own.state.record.voters;
+    // A voter that still had a log of its own could then win the election with it.
+    const bool needs_all = partners.epoch <= own.state.record.epoch;
     for (const Deadline end = after(kOpeningLimit);; std::this_thread::sleep_for(kBetweenLooks)) {
       const NodeStatus source = status_of(config_, primary);
       cluster::Names ready;
+      bool lacks_a_voter = false;
       for (const NodeStatus& node : ask_all(config_, own)) {
+        lacks_a_voter |= cluster::contains(voters, node.name) && node.role == "down";
         if (cluster::contains(voters, node.name) && node.trusted && node.serving && node.current &&
             node.published + kMostLagBytes >= source.saved) {
           ready.push_back(cluster::name_abroad(config_.cluster->name, node.name));
@@ -110,12 +115,12 @@ class PlannedSwitch {
         throw refusal("{} has no working primary", name())
             .with_hint("Bring it back, or see baton promote --force.");
       }
-      if (2 * ready.size() > voters.size()) {
+      if (needs_all ? ready.size() == voters.size() : 2 * ready.size() > voters.size()) {
         return ready;
       }
-      if (Clock::now() > end) {
-        throw refusal("two of {} must be running and have caught up; see baton status",
-                      fmt::join(voters, ", "));
+      if (Clock::now() > end || (needs_all && lacks_a_voter)) {
+        throw refusal("{} of {} must be running and have caught up; see baton status",
+                      needs_all ? "all" : "two", fmt::join(voters, ", "));
       }
     }
   }
@@ -126,15 +131,10 @@ class PlannedSwitch {
     if (partners.region.part != Part::kInCharge || !theirs.members.contains(partners.primary)) {
       throw refusal("{} has no working primary", name());
     }
-    // A voter that still had a log of its own could win the election with it.
-    if (partners.epoch <= own.state.record.epoch) {
-      throw refusal("this cluster's history may have parted from that of {}", name())
-          .with_hint("Make the standby anew, on empty folders.");
-    }
     const cluster::Member& primary = theirs.members.at(partners.primary);
     warm_up_heirs(config_, own, "", longest_warming_);
     ask(config_, primary,
-        {.purpose = Purpose::kHandOver, .names = await_ready_voters(own, primary)});
+        {.purpose = Purpose::kHandOver, .names = await_ready_voters(own, partners, primary)});
     for (const Deadline end = after(2 * cluster::kSwitchoverLimit);
          read_partner().state.record.epoch == partners.epoch && Clock::now() < end;) {
       std::this_thread::sleep_for(kBetweenLooks);
@@ -190,6 +190,11 @@ std::string force(const Config& config) {
     Record next = forced(record, remade.spent);
     next.id_lead = std::max(record.id_lead, remade.id_lead);
     next.id_mark = remade.id_mark;
+    const cluster::KnownPast& best = *std::ranges::max_element(nodes, {}, &cluster::KnownPast::tip);
+    next.region.forcing = {
+        next.epoch,
+        given_up_since(record.region, best.tip().epoch,
+                       status_of(config, contents.members.at(best.name)).last_commit_time)};
     swap(config, record, next);
   }
   const Deadline lease_end = after(wait_for_lease(before));
@@ -197,9 +202,11 @@ std::string force(const Config& config) {
   const std::int64_t last =
       std::ranges::max(await_nodes(config, contents), {}, &NodeStatus::last_commit_time)
           .last_commit_time;
+  const std::int64_t since = contents.state.record.region.forcing.since;
   fmt::print(
       stderr, "commits that {} acknowledged after {} may be given up\n", partner,
-      absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", absl::FromUnixMicros(last), absl::UTCTimeZone()));
+      absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", absl::FromUnixMicros(since != 0 ? since : last),
+                       absl::UTCTimeZone()));
   if (!before.is_leased) {
     fmt::print(stderr,
                "if {} is running but cut off, it goes on taking writes until it can reach this "

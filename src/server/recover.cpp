@@ -173,11 +173,13 @@ void await_election_or_doubt(const Config& config) {
   }
 }
 
-// Returns the primary.
+// Returns the primary, or nothing if the cluster turns out to be a standby.
 std::string open_with_new_record(const Config& config) {
   try {
     await_election_or_doubt(config);
-    return await_primary_after(config, Epoch{}, kAnswerLimit);
+    return read_registry(config).state.record.region.part == cluster::Part::kStandby
+               ? ""
+               : await_primary_after(config, Epoch{}, kAnswerLimit);
   } catch (const std::exception& error) {
     throw refusal("the record is made again, but {}", error.what());
   }

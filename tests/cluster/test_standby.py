@@ -5,11 +5,13 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from deployment import Deployment
+from etcd_faults import Etcd
 from harness import wait_until
 from payers import Payers
 from test_kept_snapshots import keep, rows_in
@@ -213,6 +215,34 @@ def test_after_a_disaster_the_old_region_stays_shut_and_comes_back(regions, bato
     check_equal(source, standby)
 
 
+def test_a_second_forced_promotion_skips_all_that_the_first_gave_out(regions, baton):
+    east, west = regions
+    facts = "SELECT pg_current_xact_id()::text::bigint, pg_current_wal_lsn()::text, now()"
+    check_equal(east, west)
+    east.kill(0, 1, 2)
+    time.sleep(6)  # The first margin grows with this.
+    promote(baton, west, "--force")
+    lost = add_row(west)
+    (lost_id, lost_position, lost_at), = west.rows(facts)
+    west.kill(0, 1, 2)
+    with without_etcd(west):
+        for node in range(3):
+            east.start_node(node)
+        wait_until(lambda: is_shut(east), "the old region is shut")
+        assert baton("reopen", "--dir", east.folder).returncode == 0
+        own = add_row(east)
+    wait_until(lambda: all(node["is_standby"] for node in east.status()), "it has stood down")
+    said = promote(baton, east, "--force").stderr
+    kept = add_row(east)
+    assert kept > lost and fresh_rows(east, None) == [1, own, kept]
+    since = re.search("after (.*) may be given up", said)[1]
+    assert east.rows(f"SELECT '{since}'::timestamptz")[0][0] < lost_at
+    assert east.rows(facts)[0][0] > lost_id
+    assert east.rows(f"SELECT pg_xact_status('{lost_id}')") == [("aborted",)]
+    with east.connect() as session, pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        session.execute(f"WAIT FOR LSN '{lost_position}'")
+
+
 def test_a_region_that_runs_stops_when_it_hears_of_a_promotion(regions, baton):
     source, standby = regions
     promote(baton, standby, "--force")
@@ -288,6 +318,39 @@ def test_a_standby_whose_etcd_is_lost_stays_one(regions, baton):
     check_equal(standby, source)
     promote(baton, source)
     check_equal(source, standby)
+
+
+def test_there_is_a_way_back_for_an_old_region_that_lost_its_etcd(regions, baton):
+    east, west = regions
+    check_equal(east, west)
+    east.stop()
+    shutil.rmtree(east.folder / "etcd")
+    promote(baton, west, "--force")
+    add_row(west)
+    tries = []
+
+    def has_made_the_record():
+        tries.append(baton("recover", "--dir", east.folder, "--trust=node0,node1,node2"))
+        return tries[-1].returncode == 0 or "is made again" in tries[-1].stderr
+    with ThreadPoolExecutor() as pool:
+        starting = pool.submit(east.start)
+        wait_until(has_made_the_record, "it has a record")
+        starting.result()
+    assert tries[-1].returncode == 0, tries[-1].stderr
+    check_equal(west, east)
+    own, partners = Etcd(east), Etcd(west)
+    wait_until(lambda: own.get("record")["version"] == partners.get("record")["version"],
+               "it has its partner's version")
+    # Each region skipped epochs at random. This makes the old one's skip the longer.
+    record = own.get("record")
+    own.put("record", record | {"epoch": record["epoch"] + partners.get("record")["epoch"]})
+    east.kill(2)
+    assert "all of node0, node1, node2" in refusal_of(baton, east, "promote")
+    east.start_node(2)
+    wait_until_following(east)
+    promote(baton, east)
+    add_row(east)
+    check_equal(east, west)
 
 
 def test_what_cannot_have_a_standby_says_so(start_cluster, standalone, baton, tmp_path):

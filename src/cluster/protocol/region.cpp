@@ -20,7 +20,9 @@ Record without_primary(const Record& own, Part part, std::uint64_t turn, Epoch a
   return next;
 }
 
-void learn_ids(Record& own, const Record& partners) {
+// What a later loss must skip past.
+void learn_margins(Record& own, const Record& partners) {
+  own.region.forcing = std::max(own.region.forcing, partners.region.forcing);
   own.id_lead = std::max(own.id_lead, partners.id_lead);
   own.id_mark = std::max(own.id_mark, partners.id_mark);
 }
@@ -40,7 +42,7 @@ bool is_offered(const Record& giver, const Record& taker) {
 
 Record taken(const Record& own, const Record& giver) {
   Record next = without_primary(own, Part::kInCharge, giver.region.turn, last_used(giver));
-  learn_ids(next, giver);
+  learn_margins(next, giver);
   next.version = std::max(own.version, giver.version);
   next.unproven = giver.unproven;
   next.region.is_leased = giver.region.is_leased;
@@ -67,9 +69,16 @@ Record forced(const Record& own, Epoch spent) {
   return next;
 }
 
+// A region that was cut off may have commits that are later than the promotion which it lacks.
+std::int64_t given_up_since(const Region& own, Epoch last_epoch, std::int64_t last_commit_time) {
+  return last_epoch < own.forcing.epoch
+             ? std::max<std::int64_t>(std::min(own.forcing.since, last_commit_time), 1)
+             : last_commit_time;
+}
+
 void RegionGuard::on_sighting(Record partners, Deadline asked) {
   if (partners.region.part != Part::kStandby) {
-    rival_ = std::max(rival_, {partners.region.turn, last_used(partners)});
+    rival_ = std::max(rival_, {partners.region.turn, last_used(partners), partners.region.forcing});
   }
   partners_ = std::move(partners);
   asked_ = asked;
@@ -196,6 +205,7 @@ std::optional<Record> RegionGuard::following_partner(const Record& own, Deadline
   if (is_superseded(own)) {
     Record next = without_primary(own, Part::kStandby, rival_.turn, {});
     next.region.partners_epoch = rival_.epoch;
+    next.region.forcing = std::max(own.region.forcing, rival_.forcing);
     next.region.is_leased = false;
     return next;
   }
@@ -204,7 +214,8 @@ std::optional<Record> RegionGuard::following_partner(const Record& own, Deadline
     return std::nullopt;
   }
   Record next = own;
-  learn_ids(next, *partners_);
+  learn_margins(next, *partners_);
+  next.version = std::max(own.version, partners_->version);
   next.region.turn = partners_->region.turn;
   next.region.partners_epoch = std::max(own.region.partners_epoch, last_used(*partners_));
   next.region.handed = {};

@@ -42,6 +42,9 @@ Record taken(const Record& own, const Record& giver);
 Record given_back(const Record& own, const Record& giver);
 // `spent` is above every epoch that the partner can have used.
 Record forced(const Record& own, Epoch spent);
+// The time from which a forced promotion gives commits up, if the best log ends in that epoch and
+// with a commit of that time. 0 if unknown.
+std::int64_t given_up_since(const Region& own, Epoch last_epoch, std::int64_t last_commit_time);
 // How long a forced promotion waits. The rest allows for clocks that run at different rates.
 inline Duration wait_for_lease(const Region& region) {
   return std::chrono::milliseconds(region.lease_ms + region.lease_ms / 5);

@@ -73,6 +73,14 @@ enum class Part : std::uint8_t {
   kForced,   // It is being promoted without the partner. Only an operator's word elects anyone.
 };
 
+// A forced promotion. A log that lacks its epoch has lost all that both regions did since then.
+struct Forcing {
+  Epoch epoch{};
+  std::int64_t since = 0;  // No later than its last commit, in Unix microseconds. 0 if unknown.
+
+  auto operator<=>(const Forcing&) const = default;
+};
+
 // A cluster's standing towards its partner (region.h).
 struct Region {
   Part part = Part::kInCharge;
@@ -82,6 +90,7 @@ struct Region {
   Tip handed;                  // On a standby that offers its turn: the end of all saved log.
   std::uint64_t lease_ms = 0;  // A read that finds a standby grants its partner this long.
   bool is_leased = false;      // The region in charge works only while it has such a grant.
+  Forcing forcing{};           // The latest that it has heard of, in either region.
 
   bool operator==(const Region&) const = default;
 };
@@ -90,6 +99,7 @@ struct Region {
 struct Rival {
   std::uint64_t turn = 0;
   Epoch epoch{};
+  Forcing forcing{};
 
   auto operator<=>(const Rival&) const = default;
 };

@@ -22,6 +22,16 @@ TxnId mark_of(const Record& record) {
                                                      : record.id_mark;
 }
 
+// The time that a loss covers at least, if the store has ended no transaction since `forcing`.
+std::chrono::milliseconds least_lost(const Forcing& forcing, txn::Store& store) {
+  const Epoch ended_in = store.log().history().epoch_at(store.order().published()->position);
+  if (forcing.since == 0 || ended_in >= forcing.epoch) {
+    return {};
+  }
+  return std::chrono::floor<std::chrono::milliseconds>(
+      txn::WallTime::clock::now().time_since_epoch() - std::chrono::microseconds(forcing.since));
+}
+
 }  // namespace
 
 void Leading::note_record(const Record& record) {
@@ -93,7 +103,7 @@ void Leading::lead(const Duty& duty) {
       return;
     }
   }
-  keeper_.store()->promote();
+  keeper_.store()->promote(least_lost(record.region.forcing, *keeper_.store()));
   // A loss has taken them further by now.
   const TxnId least_id =
       std::min(TxnId{record.spent != Epoch{} ? record.id_lead << txn::kEraBits : 0},
