@@ -21,9 +21,10 @@ class Pace {
   static constexpr int kBatchesInFlight = 3;
   static constexpr Duration kLongestInterval = std::chrono::microseconds(750);
 
-  Deadline next_start() {
+  // `leisure` is as in runtime/leisure.h.
+  Deadline next_start(Duration leisure = {}) {
     const std::scoped_lock guard(lock_);
-    return last_start_ + interval_;
+    return last_start_ + (interval_ > Duration::zero() ? std::max(interval_, leisure) : interval_);
   }
 
   // One batch at a time is timed.

@@ -7,6 +7,7 @@
 #include "base/schedule_point.h"
 #include "io/disk_budget.h"
 #include "log/tail.h"
+#include "runtime/leisure.h"
 #include "runtime/wait_event.h"
 
 namespace baton::log {
@@ -64,7 +65,7 @@ void Writer::run() {
     while (!urgent_.load() && !stopping_.load() && Clock::now() < due) {
       doorbell_.wait_until(due);
     }
-    std::this_thread::sleep_until(pace_.next_start());
+    std::this_thread::sleep_until(pace_.next_start(runtime::leisure_between_batches()));
     if (!stopping_.load()) {
       flush(urgent_.exchange(false) ? Awaited::kYes : Awaited::kNo);
     }

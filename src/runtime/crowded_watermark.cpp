@@ -48,6 +48,9 @@ bool CrowdedWatermark::wait(std::uint64_t target, Deadline deadline, Interruptib
     }
     line.add(waiter);
   }
+  if (Fiber* fiber = Fiber::running(); fiber != nullptr && fiber->holds_awaited_locks()) {
+    fiber->worker().leisure().note_held_up_lock(fiber->worker().now());
+  }
   const absl::Cleanup passes_on = [&] {
     WakeBatch batch;
     const std::scoped_lock guard(line.lock);

@@ -73,6 +73,7 @@ class Fiber final : public Task,
   Duration worked{};              // On its present request.
   Duration keeps_place_until{};   // A value of `worked`.
   bool waited_for_batch = false;  // In its present request.
+  std::uint32_t committed_in = 0;  // See Leisure::note_commit().
   bool is_unhurried = false;
   int uncancellable = 0;  // Counts its Uncancellables.
   bool holds_locks = false;

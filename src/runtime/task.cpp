@@ -192,7 +192,9 @@ void begin_long_work() {
 BatchWait::BatchWait() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->waited_for_batch = true;
-    fiber->worker().rhythm().begin_wait();
+    Worker& worker = fiber->worker();
+    worker.rhythm().begin_wait();
+    worker.leisure().note_commit(worker.now(), fiber->committed_in, worker.siblings.size());
   }
 }
 

@@ -17,6 +17,7 @@
 #include "runtime/admission_queue.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
+#include "runtime/leisure.h"
 #include "runtime/poller.h"
 #include "runtime/rhythm.h"
 #include "runtime/run_queue.h"
@@ -73,6 +74,7 @@ class Worker {
   // Returns the doorbell.
   int attach(Poller& poller);
 
+  Leisure& leisure() { return leisure_; }
   Rhythm& rhythm() { return rhythm_; }
   AdmissionQueue& admission_queue() { return admission_queue_; }
   Deadline now() const { return now_; }
@@ -102,6 +104,7 @@ class Worker {
   RunQueue ready_;
   AdmissionQueue admission_queue_{ready_};
   Rhythm rhythm_;
+  Leisure leisure_;
   Vigils vigils_;
   Poller* poller_ = nullptr;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;
