@@ -45,6 +45,26 @@ the primary sent 150 MB/s, and commits took 11 s. A borrower now asks a voter wh
 - At cluster version 5 the node refuses to start. A primary of 0.5.0 would send others to copy it.
 - A lender's proof cannot be checked once the borrower's log at that position is gone. That was so before, but the log is now shorter. Epochs and nonces are still compared.
 
+## The three layouts
+
+`bench/run_night.py --size 10gb --accounts 10000000 --clients 1024 --seconds 12 --replica-workers 2`, with 300 MB for each replica and page server, ran **once** for each on one 32-core machine.
+The followers shared 17 cores, and all shared one disk, which is hard on full copies. Payments and sampled reports were checked, but not the books or the dump.
+
+| | 13 full copies | 4, and 9 borrowing | 2 page servers, and 9 of the 12 borrowing |
+|---|---|---|---|
+| Disk taken, with one copy of each page on page servers | 28 GB | 8.4 GB | 2.9 GB |
+| Loaded in | 35 s | 13 s | 8.5 s, before the replicas joined |
+| Commits a second, of 40,000 | 35,820 | 39,415 | 39,542 |
+| Their p99 after 2 s, ms | 2,139 | 462 | 27 |
+| Reports a second, and their p99 in ms | 14,029; 1,047 | 28,574; 599 | 39,862; 339 |
+| Lag's p99, ms | 34 | 120 | 104 |
+| Dump, MB/s | 581 | 403 | 383 |
+| The disk's load, and MB/s written | 0.81; 116 | 0.47; 44 | 0.20; 48 |
+| Cores that the host took | 0.3 | 1.4 | 0.2 |
+
+None holds every floor. Why lag is longer with borrowing replicas was not found. Their cores were fuller. On another cluster, of a million accounts at 40,000 commits a second,
+a new borrowing replica answered 0.32, 0.27 and 0.28 s after its process began.
+
 ## Cheaper replay
 
 We had meant to skip the records of pages that a node lacks. It already did, and there is little more to skip: every record must be decoded for its

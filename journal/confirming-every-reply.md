@@ -120,3 +120,26 @@ The hot row's rate and CPU were those of a worker that does not poll. A guard fo
 | Lines brought stalls of 25 to 30 ms | They were gone in the second trial, which grows the table of descriptors before any thread starts. The likely cause is the kernel's wait for a grace period as it doubles that |
 | Counting the log's acknowledgements as confirmations | Not built. They come after the voter's sync, so a question sent at the same time is always back first |
 | Not asking if another worker's question will do | Not tried. It is the next thing for Zipfian payments, and trades a system call for a wake-up |
+
+## Shortening a hot row's turn
+
+A round cannot be saved, but the wake-ups that 0.5.0 also paid can. The commit "Try attending to the holders of awaited locks, and sharing questions" has a switch for each step.
+They took turns on a quiet 32-core machine, three times for 2 s, with 64 interactive clients, a million accounts and the night's mix. Thousands of payments a second:
+
+| Each adds to the one before | Zipfian | One account in 30% | The primary's cores, there |
+|---|---|---|---|
+| 0.5.0, the lowest and highest of six | 38.8, 41.9 | 8.0, 9.4 | 2.6 |
+| No confirmations, for comparison | 38.8, 39.8, 41.8 | 8.1, 8.2, 8.4 | 2.6 |
+| As above, with the mended guard | 32.6, 32.5, 35.2 | 9.1, 9.0, 8.9 | 3.8 |
+| A worker polls for the holder of an awaited lock, and between fibers if it is busy | 33.3, 35.6, 35.1 | 9.9, 8.9, 9.5 | 4.2 |
+| The next waiter's worker stays awake | 34.9, 34.0, 35.6 | 11.7, 10.7, 10.6 | 4.6 |
+| **Such a holder's question leaves before its statement runs** (kept) | 37.1, 33.8, 35.8 | 11.8, 10.5, 11.1 | 4.7 |
+| A line wakes other workers after its own replies | 36.9, 35.9, 36.5 | 10.9, 11.2, 12.3 | 4.8 |
+| Holders and lines run first | 35.3, 36.9, 36.1 | 11.4, 11.7, 10.9 | 4.8 |
+| One line asks for all who hold no awaited lock | 31.9, 35.3, 34.6 | 9.9, 11.4, 10.4 | 4.0 |
+
+The late waking is within the noise, and could hold up a sleeping worker behind another's long query, so it is not kept. In a later run the finished code made
+34.3, 34.3 and 35.4, and 10.8, 10.8 and 11.4. Lines to both voters made 33.1, 32.8 and 35.3 there, and polling three times as long changed nothing.
+
+So one hot account has about **1.25** of 0.5.0's rate, for two more cores, and Zipfian payments **0.86**, which misses the target. We had taken those for bound by their hottest row, since both loads
+had lost the same third. They are bound by 64 clients' latency, and three rounds add about 0.2 ms to a payment's 1.6.

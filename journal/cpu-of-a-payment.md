@@ -71,6 +71,28 @@ finds their plans by text, and those of a script by [pattern](plans-across-liter
 An interactive payment is not helped. Of 131 sampled holders, 73 were waiting for their client and 36 for a page, whose key arrives only after the first
 row is locked. Putting off the first lock would let two clients both be told that they hold a row. Giving such a holder's read the first place was not tried.
 
+## Fewer batches among many sessions
+
+A profile of cached payments at 40,000 a second from 1,024 sessions, on a quiet 32-core EPYC with two replicas, gave the workers 48% in our code and 32% in the kernel,
+and the log's five threads 17%. Sleeping and waking alone were 27%. No function of ours had over 1.4%. A batch held about 13 commits, so a worker woke for fewer than two.
+
+[Wider spacing](rounds.md) had gained nothing before, but those clients each waited for their reply, and their batches were large already. A fixed delay would slow just such clients.
+So the spacing is now a sixteenth of the time between one session's commits, up to 1.5 ms, and shrinks below 30,000 commits a second (`runtime/leisure.h`).
+It ends while sessions wait for the log with locks that others want. Settings took turns within each of three runs, two windows of 1.4 s each:
+
+| Batches at least | The primary's CPU, µs | A voter's | p50, ms | p99, ms |
+|---|---|---|---|---|
+| As before, about 0.3 ms apart | 119, 118, 117 | 15.0, 14.8, 15.3 | 1.27, 1.20, 1.15 | Not comparable |
+| 1 ms | 103, 98, 94 | 9.9, 8.8, 8.7 | 1.86, 1.71, 1.71 | 3.2, 2.8, 2.9 |
+| **1.5 ms** | 93, 83, 81 | 8.8, 7.8, 7.4 | 2.30, 2.23, 2.21 | 3.6, 3.4, 3.4 |
+| That, with naps of 2 ms | 92, 84, 81 | 8.5, 7.7, 7.4 | 2.34, 2.28, 2.23 | 3.9, 3.8, 3.6 |
+
+That is 0.69 to 0.78 of the CPU, for a millisecond more. **The first row may be too high:** its first window held the end of pgbench's start, with a backlog of up to 100 ms.
+0.5.0 was not in this run. In an earlier one, 64 unthrottled clients cost it and this release the same 76 µs, and those get no spacing. Nothing was measured beyond memory,
+where batches are already 0.75 ms apart, so less is to be gained.
+
+Having the log's writer send to the voters itself was not built. By the profile it saves 2.5%.
+
 ## What is left
 
 Of 74 µs: the statements' execution 18, the session and protocol 11, sockets 6, look-ahead 5, submitting reads 6, taking pages in 8, the log's writer 8 on that busy disk,

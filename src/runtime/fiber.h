@@ -70,9 +70,9 @@ class Fiber final : public Task,
   Turn turn = Turn::kInOrder;
   Duration run_time{};
   Deadline request_began = kNever;
-  Duration worked{};              // On its present request.
-  Duration keeps_place_until{};   // A value of `worked`.
-  bool waited_for_batch = false;  // In its present request.
+  Duration worked{};               // On its present request.
+  Duration keeps_place_until{};    // A value of `worked`.
+  bool waited_for_batch = false;   // In its present request.
   std::uint32_t committed_in = 0;  // See Leisure::note_commit().
   bool is_unhurried = false;
   int uncancellable = 0;  // Counts its Uncancellables.

@@ -28,11 +28,10 @@ void Leisure::note_held_up_lock(Deadline now) {
 
 void Leisure::end_window(Deadline now, std::size_t workers) {
   const bool is_steady = commits_ > 0 && now < began_ + 2 * kWindow;
-  found_leisure =
-      is_steady
-          ? std::min({kMost, kWindow * sessions_ / commits_ / kPartsOfCycle,
-                      kMost * commits_ * static_cast<std::int64_t>(workers) / kCommitsInWindowForMostLeisure})
-          : Duration::zero();
+  found_leisure = is_steady ? std::min({kMost, kWindow * sessions_ / commits_ / kPartsOfCycle,
+                                        kMost * commits_ * static_cast<std::int64_t>(workers) /
+                                            kCommitsInWindowForMostLeisure})
+                            : Duration::zero();
   began_ = now;
   ++window_;
   commits_ = sessions_ = held_up_locks_ = 0;

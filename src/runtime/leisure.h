@@ -30,7 +30,8 @@ class Leisure {
     ++commits_;
     sessions_ += std::exchange(seen_in, window_) != window_ ? 1 : 0;
   }
-  // A session waits for the log with a lock that others are queued for, so their cycles say nothing.
+  // A session waits for the log with a lock that others are queued for, so their cycles say
+  // nothing.
   void note_held_up_lock(Deadline now);
 
  private:

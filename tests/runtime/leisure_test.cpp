@@ -15,7 +15,8 @@ Duration leisure_with(std::size_t sessions, int commits_in_second) {
   std::vector<std::uint32_t> seen_in(sessions);
   const Duration gap = Duration(8s) / commits_in_second;
   for (std::size_t commit = 0; commit < 5000; ++commit) {
-    leisure.note_commit(Deadline{1h} + gap * static_cast<int>(commit), seen_in[commit % sessions], 8);
+    leisure.note_commit(Deadline{1h} + gap * static_cast<int>(commit), seen_in[commit % sessions],
+                        8);
   }
   return leisure_between_batches();
 }
