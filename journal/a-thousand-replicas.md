@@ -58,3 +58,23 @@ It says nothing of speed: 1,003 logs shared one disk, and 94 of the 500 payments
 
 A replica that keeps only a cache needs lenders, each of which then has a thousand borrowers. Do commits and lag hold with that, at 10,000 a second?
 One machine cannot say, since a thousand replays alone take more cores than it has. It takes the fifty machines of the first run, three voters, and some full copies to lend.
+
+There were six full copies on 4-core machines, 41 million accounts, and twenty replicas of 512 MB on each 4-core machine. All 1,000 answered within 41 s of their start.
+Each run offered 10,000 payments a second for 90 or 120 s, and all were made. Every replica had each acknowledged payment and the primary's sums for 100,000 random accounts, and 300 to 6,800 sampled reports were right.
+
+| Run | Reports offered; made | Commits' p50; p99, ms | Primary's MB/s out | Lag's median, ms | p99 of each machine's worst replica: half / 90% / last |
+|---|---|---|---|---|---|
+| First, just after the start | 20,000; 10,610 | **11,398; 23,880** | 57 | 23 | 74 / 202 / **2,326** |
+| Three minutes later | 4,000; 3,997 | 2.3; 14 | 13 | 22 | 46 / 104 / **609** |
+| All restarted, with fewer hedges | 20,000; **647** | 4.8; **8,088** | 108 | 19 | 128 / 2,686 / **4,577** |
+| Five minutes later | 20,000; **3,733** | 2.3; 8.1 | 23 | 28 | 125 / 229 / **820** |
+| Then | 1,000; 998 | 2.1; 8.1 | 19 | 24 | 84 / 214 / **1,673** |
+| All restarted, with lenders learnt from a voter | 4,000; **855** | 2.6; 73 | 14 | 28 | 112 / 234 / **571** |
+
+**The commits hold, and lag's p99 of 150 ms is missed on the worst replica in every run.** Each replica had 180 or 240 samples, so its p99 is nearly its longest. We did not find what the late machines waited for.
+A replica's replay took 0.05 of a core, so 40,000 a second would fill these machines, and was not tried.
+
+- Our first guess for the primary's traffic was [hedging](bugs/hedges-under-overload.md). That was a fault, but the run after its fix was as bad.
+- The lenders' counts of threads showed the cause: only 300 borrowers knew of them. A replica read the list of members after 200 s, to spare etcd, and until then borrowed from the voters. It now asks a voter.
+- After a change of primary, borrowers took the seats in the relay tree that full copies needed. In the third to fifth runs four lenders had none, and ran a second behind. Borrowers now have a tree of their own, which came after the last run.
+- Six lenders are too few to fill a thousand cold caches. Each sent only 33 to 64 MB/s, in over 20,000 packets a second, with 2,000 threads.

@@ -100,3 +100,18 @@ A trial with 60 million rows and 2 GB showed nothing wrong. With 700 MB it showe
 A build has up to 64 sorters, and each obeyed the rule that an operator leaves as much as it takes. Together they filled the workspace, which at 2 GB is 202 MB, while the heap counts as tight from 153.
 A tight heap gives a statement no helpers. The sorters now split one operator's half between them. In that trial the wait was gone and the fibers ran side by side, for one more pass over
 the temporary files: 2.7 GB were written in place of 1.7. It was not timed there. [The night's table](where-the-time-goes.md) has the full size.
+
+## Across a network
+
+Loading [3 TB](three-terabytes.md) into nineteen page servers began at 35,000 pages a second, with the primary half idle. Its log said that the page servers were behind. They were not: they had all the saved log.
+
+| Limit | Change | Pages a second after it |
+|---|---|---|
+| Each voter's link carried 70 MB/s, of log that compresses sixteen to one. Voters got it as it is, since a commit waits for it | A voter that is over 1 MB behind gets it compressed | 69,000 |
+| Followers fell out of the log's buffer. Six senders each read it from the disk and compressed it: 860 MB/s and two cores | The foremost sender's parcels are kept for the others, however far behind it is, in up to 32 MB | 120,000, with the workers pinned and twelve streams for seven |
+| The latch of the page map, which every split takes. Nine of twelve streams waited for it, and by a profile it was held for two thirds of the time | Both halves are made on copies first | Not measured by itself |
+
+Rows of over 512 bytes were also logged again by most splits, since a leaf with room for less than one did not count as full. Mending that took a page's log from 3.2 to 2.1 kB.
+
+The night's own rows hardly compress, and its load is bound by the generator's link. On twelve machines it took 611 s and its index 70, and on twelve others with these changes 407 and 57.
+Hosts differ by that much, so no gain is claimed. Loading on one machine was not timed again.

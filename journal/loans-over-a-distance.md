@@ -1,6 +1,6 @@
 # Writes on page servers, with 2 ms between the nodes
 
-**Four suspects were cleared. The ceiling itself was probably not reproduced, so its cause is still unknown.**
+**Four suspects were cleared, and the ceiling was not reproduced. [Separate machines](the-ceiling-on-separate-machines.md) later showed its cause.**
 
 ## Problem
 
