@@ -217,7 +217,7 @@ void Node::watch_partner(const Facts& facts) {
   partner_watch_.watch(is_standby || is_voter() ? region.partner : Partner{},
                        is_voter() ? (is_lost ? kQuickPause : kVotersPause)
                                   : std::max<Duration>(turn, is_lost ? kQuickPause : 1s),
-                       is_voter());
+                       is_voter(), is_standby);
 }
 
 void Node::on_sighting(const std::string& partner, const RegistryContents& contents,

@@ -7,19 +7,41 @@
 #include "txn/read_lease.h"
 
 namespace baton::cluster {
+namespace {
+
+// Nothing if that etcd does not answer, or has no record of the cluster.
+std::optional<Rival> progress_at(const Settings& settings) try {
+  EtcdRegistry registry(settings);
+  registry.narrow("/");
+  const RegistryContents contents = registry.read();
+  const Record& record = contents.state.record;
+  return contents.cluster_id.empty() ? std::nullopt
+                                     : std::optional(Rival{record.region.turn, record.epoch});
+} catch (const RegistryError&) {
+  return std::nullopt;
+}
+
+}  // namespace
 
 Settings settings_of(const Partner& partner, Settings own) {
-  own.etcd = own.standby_of.name == partner.name ? own.standby_of.etcd : partner.etcd;
   own.name = partner.name;
-  return own;
+  own.etcd = partner.etcd;
+  if (own.standby_of.name != partner.name || own.standby_of.etcd == partner.etcd) {
+    return own;
+  }
+  Settings configured = own;
+  configured.etcd = own.standby_of.etcd;
+  const std::optional<Rival> there = progress_at(configured);
+  return there && there > progress_at(own) ? configured : own;
 }
 
 PartnerWatch::PartnerWatch(Settings own, OnSighting on_sighting)
     : own_(std::move(own)), on_sighting_(std::move(on_sighting)) {}
 
-void PartnerWatch::watch(const Partner& partner, Duration pause, bool is_voter) {
+void PartnerWatch::watch(const Partner& partner, Duration pause, bool is_voter, bool is_standby) {
   const ThreadLock lock(mutex_);
   is_voter_ = is_voter;
+  is_standby_ = is_standby;
   if (std::exchange(pause_, pause) > pause || partner != partner_) {
     partner_ = partner;
     changed_.notify_all();
@@ -43,20 +65,28 @@ void PartnerWatch::run(const std::stop_token& stop) {
 }
 
 void PartnerWatch::follow(const Partner& partner, const std::stop_token& stop) {
-  EtcdRegistry registry(settings_of(partner, own_));
-  registry.narrow("/");  // No node has that name.
+  std::optional<EtcdRegistry> registry;
+  Names addresses;
   Roster roster;
   bool was_heard = true;
   ThreadLock lock(mutex_);
   while (partner_ == partner && !stop.stop_requested()) {
     const bool is_voter = is_voter_;
+    const bool is_in_doubt = !registry || !was_heard || (!is_standby_ && addresses != partner.etcd);
     lock.unlock();
+    if (is_in_doubt) {
+      const Settings settings = settings_of(partner, own_);
+      if (std::exchange(addresses, settings.etcd) != settings.etcd || !registry) {
+        registry.emplace(settings).narrow("/");  // No node has that name.
+        roster = {};
+      }
+    }
     const Deadline began = Clock::now();
     try {
       const Deadline asked = txn::ReadLease::now();
-      RegistryContents contents = registry.read();
+      RegistryContents contents = registry->read();
       if (roster.should_read(contents, is_voter, began)) {
-        roster.note_read(contents = registry.read_all_members());
+        roster.note_read(contents = registry->read_all_members());
       }
       if (contents.cluster_id.empty() || !contents.objector.empty()) {
         roster = {};

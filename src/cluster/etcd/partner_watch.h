@@ -11,7 +11,8 @@
 
 namespace baton::cluster {
 
-// For reaching the partner's etcd. Addresses in the settings go before those in the record.
+// For reaching the partner's etcd. The record's addresses or the settings' may be out of date, so
+// if they differ this reads at both. It takes the settings' only if they have the later record.
 Settings settings_of(const Partner& partner, Settings own);
 
 class PartnerWatch {
@@ -23,7 +24,8 @@ class PartnerWatch {
   PartnerWatch(Settings own, OnSighting on_sighting);
 
   // A partner with no name is none. A voter learns of every change of its members at once.
-  void watch(const Partner& partner, Duration pause, bool is_voter);
+  // Unless it is a standby, a region keeps trying the recorded addresses while it uses others.
+  void watch(const Partner& partner, Duration pause, bool is_voter, bool is_standby);
 
  private:
   void run(const std::stop_token& stop);
@@ -35,6 +37,7 @@ class PartnerWatch {
   Partner partner_ GUARDED_BY_LOCK(mutex_);
   Duration pause_ GUARDED_BY_LOCK(mutex_){};
   bool is_voter_ GUARDED_BY_LOCK(mutex_) = false;
+  bool is_standby_ GUARDED_BY_LOCK(mutex_) = false;
   std::condition_variable_any changed_;
   std::jthread thread_;  // Once there is a partner.
 };
