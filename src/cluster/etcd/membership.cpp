@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "cluster/protocol/region.h"
 
 namespace baton::cluster {
 
@@ -36,6 +37,7 @@ Member entry_of(const RegistryContents& contents, const std::string& name) {
 Membership::Membership(const Settings& settings, Folder& folder, Memory& memory, Peers& peers,
                        SharedPassword& password, ReceiptBook& receipts)
     : first_voters_(settings.first_voters),
+      standby_of_(settings.standby_of.name),
       folder_(folder),
       memory_(memory),
       peers_(peers),
@@ -273,7 +275,7 @@ RegistryContents Membership::found_if_agreed(RegistryContents contents) {
   const std::string& name = peers_.self().name;
   const Deadline due = std::exchange(founding_at_, std::nullopt).value_or(after(kFoundingDelay));
   const bool has_data = !folder_.cluster_id().empty();
-  if (has_data && contents.objector.empty()) {
+  if (has_data && (contents.objector.empty() || is_abroad(contents.objector))) {
     contents = registry_.set_objector(name);
   } else if (!has_data && contents.objector == name) {
     contents = registry_.set_objector("");
@@ -284,7 +286,14 @@ RegistryContents Membership::found_if_agreed(RegistryContents contents) {
   if (!contents.cluster_id.empty()) {
     return contents;
   }
-  if (!contents.objector.empty()) {
+  if (is_abroad(contents.objector)) {
+    if (const std::string partner = cluster_of(contents.objector); partner != standby_of_) {
+      throw RegistryError(fmt::format(
+          "etcd does not know this cluster, and its partner, {}, is in charge; it can be made anew "
+          "only as that one's standby, with cluster.standby_of",
+          partner));
+    }
+  } else if (!contents.objector.empty()) {
     throw RegistryError(fmt::format(
         "etcd does not know this cluster, though {} does; if it lost its data, run baton recover",
         contents.objector));

@@ -43,6 +43,7 @@ class Membership {
   RegistryContents found_if_agreed(RegistryContents contents);
 
   const Names first_voters_;
+  const std::string standby_of_;
   Folder& folder_;
   Memory& memory_;
   Peers& peers_;

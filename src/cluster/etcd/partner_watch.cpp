@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/etcd/roster.h"
+#include "cluster/protocol/region.h"
 #include "runtime/thread.h"
 #include "txn/read_lease.h"
 
@@ -73,6 +74,7 @@ void PartnerWatch::follow(const Partner& partner, const std::stop_token& stop) {
   while (partner_ == partner && !stop.stop_requested()) {
     const bool is_voter = is_voter_;
     const bool is_in_doubt = !registry || !was_heard || (!is_standby_ && addresses != partner.etcd);
+    const bool is_standby = is_standby_;
     lock.unlock();
     if (is_in_doubt) {
       const Settings settings = settings_of(partner, own_);
@@ -87,6 +89,10 @@ void PartnerWatch::follow(const Partner& partner, const std::stop_token& stop) {
       RegistryContents contents = registry->read();
       if (roster.should_read(contents, is_voter, began)) {
         roster.note_read(contents = registry->read_all_members());
+      }
+      // A partner that has lost everything would otherwise be founded anew, and take writes.
+      if (!is_standby && contents.cluster_id.empty() && contents.objector.empty()) {
+        registry->set_objector(name_abroad(own_.name, ""));
       }
       if (contents.cluster_id.empty() || !contents.objector.empty()) {
         roster = {};

@@ -8,6 +8,7 @@
 
 #include "base/crypto.h"
 #include "cluster/json.h"
+#include "cluster/protocol/region.h"
 
 namespace baton::cluster {
 namespace {
@@ -129,12 +130,14 @@ RegistryContents EtcdRegistry::set_objector(const std::string& name, std::uint64
 
 RegistryContents EtcdRegistry::create() {
   const Names& voters = settings_.first_voters;
+  // A region in charge objects to anything but its own standby.
+  const bool is_let = read().objector == name_abroad(settings_.standby_of.name, "");
   return found(random_hex(16),
                {.primary = voters.front(),
                 .voters = voters,
                 .version = kThisRelease.newest,
                 .region = settings_.first_region()},
-               {}, {{"record", 0}, {"objector", 0}});
+               {}, {{"record", 0}, {"objector", is_let ? revisions_.at("objector") : 0}});
 }
 
 RegistryContents EtcdRegistry::recreate(const std::string& cluster_id, const Record& record,
