@@ -78,6 +78,11 @@ The standby's three nodes replay and sync on the primary's cores and disk here, 
 With real clusters: [two forced promotions repeated sequence values](bugs/second-forced-promotion-repeats-sequences.md), and there was
 [no way back after the old region lost its etcd](bugs/no-way-back-after-a-lost-etcd.md). The simulation has neither sequences nor a record that is made again in a region.
 
+## A region that has lost everything
+
+With empty disks, an empty etcd and its first settings, a region that hears from nobody has just what it had at its first start, when it had to open. No program can tell those pasts apart.
+So the region in charge [objects in that etcd](bugs/a-rebuilt-region-wrote.md) if it can reach it, and the manual says to rebuild as a standby.
+
 ## Not built
 
 - A way back that copies only the pages that differ. A node that had commits of its own takes a whole copy.

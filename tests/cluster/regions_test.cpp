@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "cluster/protocol/region.h"
 #include "cluster/simulation/storm.h"
 
 namespace baton::cluster::simulation {
@@ -128,6 +129,19 @@ std::string first_violation_in_regions(World::Bug bug) {
     violation = run_regions(seed, counts, Forces::kNo, {}, bug);
   }
   return violation;
+}
+
+TEST(RegionGuard, AForcedPromotionEndsOnlyOnceItsPrimaryIsInOffice) {
+  Record record;
+  record.region = {.part = Part::kForced, .turn = 1, .partner = {.name = "east"}};
+  RegionGuard guard;
+  const Deadline now = Deadline{} + std::chrono::hours(1);
+  for (const bool is_in_office : {false, true}) {
+    guard.step(record, is_in_office, {}, now);
+    record.region = guard.wanted(record, true, now);
+    EXPECT_EQ(guard.why_shut(record, now), "");
+  }
+  EXPECT_EQ(record.region.part, Part::kInCharge);
 }
 
 TEST(Regions, NoPlannedSwitchLosesSavedLogOrHasTwoWriters) { run_many_regions(Forces::kNo, {}); }

@@ -225,7 +225,8 @@ std::optional<Record> RegionGuard::following_partner(const Record& own, Deadline
 
 Region RegionGuard::wanted(const Record& own, bool is_open, Deadline now) const {
   Region region = own.region;
-  region.part = is_open ? Part::kInCharge : region.part;
+  // With its partner gone, only having been in office keeps the region open afterwards.
+  region.part = is_open && is_in_office_ ? Part::kInCharge : region.part;
   if (sees_standby_of(own) && now < asked_ + kSilenceLimit) {
     region.lease_ms = partners_->region.lease_ms;
     region.is_leased = region.lease_ms != 0 && region.part == Part::kInCharge;
