@@ -10,7 +10,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 | Subsystem | Pages |
 |---|---:|
 | [Storage and page servers](#storage-and-page-servers) | 70 |
-| [Failover and replicas](#failover-and-replicas) | 66 |
+| [Failover and replicas](#failover-and-replicas) | 70 |
 | [Recovery after a loss](#recovery-after-a-loss) | 53 |
 | [Backups and the archive](#backups-and-the-archive) | 56 |
 | [Dumps and their restores](#dumps-and-their-restores) | 83 |
@@ -134,6 +134,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [An etcd of two members was called protected](etcd-of-two-members-is-called-protected.md)
 - [The slower the disk, the later the handover](slower-disk-hands-over-later.md)
 - [Two voters with the same damaged record shut the cluster](two-damaged-voters-shut-the-cluster.md)
+- [After a restart, page servers copied shards that others still had](shards-moved-after-a-restart.md)
 
 ### A node's answers did not follow its role or position
 
@@ -164,6 +165,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [Reinstalled machines founded an empty cluster beside the real one](empty-cluster-founded-beside-the-real-one.md)
 - [Restoring etcd under a running cluster made two primaries](restored-etcd-made-two-primaries.md)
 - [While etcd was down, a voter stayed uncounted and a damaged primary kept stalling](voter-uncounted-while-etcd-was-down.md)
+- [No way back after the old region lost its etcd](no-way-back-after-a-lost-etcd.md)
 
 ### A name or an address was taken for a node's identity
 
@@ -187,6 +189,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A switchover to a distant voter was undone](switchover-to-a-distant-voter-is-undone.md)
 - [A zone's loss moved the primary beside a voter](lost-zone-moves-the-primary-beside-a-voter.md)
 - [`baton raise-version` left commits in one zone](raise-version-crowded-a-zone.md)
+- [A second forced promotion repeated sequence values](second-forced-promotion-repeats-sequences.md)
 
 ### A time limit or a clock did not fit what it measured
 
@@ -198,6 +201,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A slow disk kept the operator waiting](slow-disk-keeps-the-operator-waiting.md)
 - [A slow link stopped a replica for good](slow-link-stops-a-replica-for-good.md)
 - [One slow answer from etcd ended an operator's command](commands-give-up-on-a-slow-etcd.md)
+- [Overloaded lenders made replicas ask all of them, and then the voters](hedges-under-overload.md)
 
 ### Name look-ups and connections were assumed to behave
 
