@@ -10,7 +10,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 | Subsystem | Pages |
 |---|---:|
 | [Storage and page servers](#storage-and-page-servers) | 70 |
-| [Failover and replicas](#failover-and-replicas) | 70 |
+| [Failover and replicas](#failover-and-replicas) | 73 |
 | [Recovery after a loss](#recovery-after-a-loss) | 53 |
 | [Backups and the archive](#backups-and-the-archive) | 56 |
 | [Dumps and their restores](#dumps-and-their-restores) | 83 |
@@ -166,6 +166,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [Restoring etcd under a running cluster made two primaries](restored-etcd-made-two-primaries.md)
 - [While etcd was down, a voter stayed uncounted and a damaged primary kept stalling](voter-uncounted-while-etcd-was-down.md)
 - [No way back after the old region lost its etcd](no-way-back-after-a-lost-etcd.md)
+- [A rebuilt region took writes beside the promoted one](a-rebuilt-region-wrote.md)
 
 ### A name or an address was taken for a node's identity
 
@@ -175,6 +176,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A replaced machine took its name back](replaced-machine-took-its-name-back.md)
 - [A replaced machine with a host name ended its successor](replaced-machine-kept-its-host-name.md)
 - [The old process of a replaced voter still counted](a-voter-was-only-a-name.md)
+- [Old addresses in the settings hid a forced promotion](old-addresses-hid-a-promotion.md)
 
 ### A rule for roles, sources or kept log missed a case
 
@@ -190,6 +192,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A zone's loss moved the primary beside a voter](lost-zone-moves-the-primary-beside-a-voter.md)
 - [`baton raise-version` left commits in one zone](raise-version-crowded-a-zone.md)
 - [A second forced promotion repeated sequence values](second-forced-promotion-repeats-sequences.md)
+- [A forced promotion could end with the region shut](a-forced-promotion-ended-shut.md)
 
 ### A time limit or a clock did not fit what it measured
 
