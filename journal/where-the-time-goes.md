@@ -139,3 +139,33 @@ The last replicas are the two voters. Of a replica's time, statements take 20%, 
 Of the primary's, executing takes 35%, look-ahead with its loans 20, sockets 13, the log's threads 12, binding 5 and loans' threads 4.
 
 With 24 GB both runs were mostly spent [putting the page servers' caches right](cheaper-loans.md#with-24-gb). In their last 10 to 40 s reports ran at 18,000 to 20,000.
+
+## Three runs in a row
+
+`f7a0e411`, which also spaces batches of log further. Three runs of 180 s with 34 GB, on the same data, on an EPYC. The first had every check, and every answer was right.
+The others checked payments and sampled reports. Loading took 297 s and the index 109. **None held every floor:** each missed the payments' p99, and nothing else.
+
+| | Floor, or limit | First | Second | Third |
+|---|---|---|---|---|
+| Cores that the host took; in its worst 10 s | | 1.0; 2.8 | 0.4; 1.2 | 0.8; 2.5 |
+| Commits a second | 99% of 40,000 | 39,967 | 39,989 | 39,968 |
+| Typical, ms | About 1.2 at best | 4.9 | 4.4 | 5.5 |
+| The slowest 1% by minute, without the first 2 s | 25 | **1,699**, **340**, 21 | 24, 22, **27** | **816**, **380**, 22 |
+| The longest stall | | 840 | 297 | 299 |
+| Reports a second; their slowest 1%, ms | 20,000; 500 | 28,119; 164 | 24,310; 185 | 20,198; 226 |
+| Replicas' mean reports, half / 90% / last, ms | | 64 / 105 / 111 | 76 / 129 / 132 | 91 / 145 / 150 |
+| Lag, slowest 1%, ms | 50 | 13 | 13 | 12 |
+| Dump, MB/s | 500 | 534 | 556 | 549 |
+| Its workers, half / 90% / last, s | 182 | 181 / 185 / 186 | | |
+| The disk's load | 0.6 | 0.16 | 0.18 | 0.20 |
+| Primary: computing + kernel, of 8 cores | | 4.5 + 1.4 | 4.5 + 1.4 | 4.5 + 1.4 |
+| Waiting for a worker, the log, a lookup's loan | | 186, 136, 62 | 85, 95, 56 | 171, 135, 69 |
+| Replicas, of 12 | | 9.5 + 2.3 | 9.7 + 2.2 | 9.3 + 2.3 |
+| Page servers, of 5 | | 2.3 + 1.1 | 2.6 + 1.1 | 2.9 + 1.2 |
+
+The host's share was kept by time. From second 20 on, every window of 10 s with a p99 over 50 ms had at least 0.9 cores taken, and windows with at most 0.5 had 12 to 28 ms.
+So the long backlogs follow the host, and the calm tail is still too near the floor. In the first run the host also took 3.5 cores during the start.
+The third run's start is not explained by it: the backlog grew to 1.2 s with 0.1 cores taken. We guess at the page servers' caches after the restart.
+
+Reports still fall from run to run, by 28% over 14 million transactions, and a fourth run would probably have missed. The page servers' CPU and disk reads rise meanwhile.
+The last replicas were presumably the two voters again. The primary uses 5.9 cores, against 6.1 before the batches were spaced.
