@@ -1,6 +1,6 @@
 # Repair under load, and a restart of everything
 
-Both were timed with `bench/run_peak.py --disk-reads 3000 --accounts 2000000 --replica-memory 128MB`, three times in turn with dba5cdf4, beside other clusters on one machine. Neither reached its target then. The restart has since been rebuilt, and counted but not timed.
+Both were timed with `bench/run_peak.py --disk-reads 3000 --accounts 2000000 --replica-memory 128MB`, three times in turn with dba5cdf4, beside other clusters on one machine. Neither reached its target then. The restart has since been rebuilt, and meets its target on small nodes only.
 
 ## Repair gives way
 
@@ -70,3 +70,19 @@ an earlier run wrote about 125. That is up to 17 MB a second more on each of thr
 Beyond memory it should cost nothing, by arithmetic: with Zipf's law, the pages that a turn fills are in proportion to its length.
 
 With that turn a restart read 560 and 640 MB, nearly half of it the mirror, and took 5.7 and 6.7 s of CPU on the same crowded machine. So the goal of 3 s is for small nodes only.
+
+### Timed
+
+Three times in turn with 6885fb78, with the options above. Four clusters ran side by side on a 32-core AMD EPYC, each with seven or ten nodes on six cores. That overloaded them all: p99 was 16 ms to 1.1 s
+before any fault. Every answer was right.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Seconds with no commit after a power cut, with 256 MB | 11.1, 10.9, 9.7 | 3.6, 3.8, 3.6 | 5 |
+| With 4 GB | 11.5, 10.3, 8.6 | **8.1, 9.5, 8.8** | 5 |
+| Seconds until p99 is back after a killed primary | 5.0, 0.75, 2.5 | 1.0, **7.25, 5.5** | 4 |
+| p99 while a page server is rebuilt, ms | 349, 331, 161 | **395, 286, 62** | 25 |
+| And just before that | 251, 140, 39 | 125, 311, 83 | |
+
+So the time still grows with memory. The large node's turn is nearly three times the small one's, and it may give way for three of those. We did not record how much log it replayed.
+Nothing was changed for the last three rows, and so crowded a machine cannot judge them. They need a run with one cluster.
