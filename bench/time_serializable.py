@@ -2,7 +2,8 @@
 """Time SERIALIZABLE, with its retries: the night's writes against READ COMMITTED, and the ledger.
 
 It takes the options of run_night.py, and --ledger PAYMENTS in place of the night. That is cached,
-on one server. Run it for each --engine.
+on one server. Run it for each --engine. With --cost-to-others it times only READ COMMITTED: in
+another build that keeps no keys, in this one, and in this one beside serializable transactions.
 """
 
 import argparse
@@ -14,16 +15,16 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from beyond.servers import server
-from driver import answers, data
+from driver import answers
 from driver.cluster import Cluster
 from driver.main import load_if_needed, servers
 from driver.options import Options, parse_options
-from driver.pgbench import pgbench, read_logs, writer_arguments
+from driver.pgbench import pgbench
 from driver.processes import RunError
+from driver.turns import RETRIES, Rival, rollbacks, time_in_turn, with_setting
 from driver.usage import cpu_seconds
 from ledger.books import Books, finished
 
-RETRIES = "--max-tries=10000"
 LEDGER_MEGABYTES = 4096
 LEVELS = ["read committed", "serializable"]
 NIGHTS = [("pipelined", "zipfian"), ("pipelined", "house"), ("interactive", "zipfian")]
@@ -31,8 +32,7 @@ LEDGERS = [("pipelined", 10_000), ("interactive", 10_000), ("interactive", 1)]
 
 
 def at_level(cluster: Cluster, level: str) -> Cluster:
-    option = "-c default_transaction_isolation=" + level.replace(" ", "\\ ")
-    return dataclasses.replace(cluster, login={**cluster.login, "PGOPTIONS": option})
+    return with_setting(cluster, "default_transaction_isolation", level)
 
 
 class Meter:
@@ -44,27 +44,12 @@ class Meter:
 
     def read(self) -> tuple[float, int]:
         assert self.cluster.primary.pid
-        return cpu_seconds(self.cluster.primary.pid), self.cluster.ask(
-            self.cluster.primary, "SELECT sum(xact_rollback)::bigint FROM pg_stat_database")
+        return cpu_seconds(self.cluster.primary.pid), rollbacks(self.cluster)
 
     def show(self, name: str, commits: int, seconds: int) -> None:
         cpu, retries = (now - first for now, first in zip(self.read(), self.first))
         print(f"{name:<42}{commits / seconds:>8,.0f}/s {cpu / commits * 1e6:>5.1f} µs "
               f"{retries / commits:>7.2%} retries", flush=True)
-
-
-def time_writes(cluster: Cluster, options: Options, level: str, name: str) -> None:
-    before, meter = data.count_rows(cluster, cluster.primary), Meter(cluster)
-    with (tempfile.TemporaryDirectory(prefix="serializable-") as logs,
-          pgbench(at_level(cluster, level), cluster.primary, Path(logs, "writes"),
-                  [*writer_arguments(options, 0), RETRIES], options.writer_cores) as writers):
-        if complaint := writers.finish():
-            raise RunError(complaint)
-        log = read_logs(writers.log_files()).succeeded()
-    meter.show(f"{options.form} {options.skew}, {name}", len(log), options.seconds)
-    data.wait_for_replicas(cluster)
-    if problems := answers.check_acknowledgements(cluster, before, log).problems:
-        raise RunError(f"WRONG: {problems}")
 
 
 @contextlib.contextmanager
@@ -77,17 +62,27 @@ def watched(cluster: Cluster) -> Iterator[None]:
             yield
 
 
-def time_night(options: Options, levels: list[str]) -> list[str]:
+def time_night(options: Options, levels: list[str], rounds: int) -> list[str]:
     with servers(options) as cluster:
         load_if_needed(cluster, options)
         for form, skew in NIGHTS:
-            each = dataclasses.replace(options, form=form, skew=skew)
-            for level in levels:
-                time_writes(cluster, each, level, level)
-            if (form, skew) == NIGHTS[0] and "serializable" in levels:
-                with watched(cluster):
-                    time_writes(cluster, each, "read committed", "beside some")
+            time_in_turn([Rival(f"{form} {skew}, {level}", at_level(cluster, level))
+                          for level in levels],
+                         dataclasses.replace(options, form=form, skew=skew), rounds)
         return answers.check_every_node(cluster).problems
+
+
+def time_others(options: Options, other_build: Path, rounds: int) -> list[str]:
+    """The other build runs twice a round too, so that its tables grow as fast."""
+    with (servers(dataclasses.replace(options, build=other_build)) as other,
+          servers(options) as cluster):
+        for each in (other, cluster):
+            load_if_needed(each, options)
+        time_in_turn([Rival("the other build", other), Rival("this build", cluster),
+                      Rival("the other build again", other),
+                      Rival("beside serializable ones", cluster, lambda: watched(cluster))],
+                     options, rounds)
+        return answers.check_in_ranges(cluster, options.accounts).problems
 
 
 def time_ledger(options: Options, levels: list[str], payments: int) -> list[str]:
@@ -113,11 +108,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--ledger", type=int, metavar="PAYMENTS", help="of history")
     parser.add_argument("--level", choices=LEVELS, action="append", help="both unless given")
+    parser.add_argument("--cost-to-others", type=Path, metavar="BUILD", help="its folder")
+    parser.add_argument("--rounds", type=int, default=3, help="of the night's writes")
     own, rest = parser.parse_known_args()
-    options = parse_options(["--only=writes", f"--replicas={0 if own.ledger else 2}", *rest])
+    options = parse_options(["--only=writes", f"--replicas={0 if own.ledger else 2}", "--rate=max",
+                             *rest])
     levels = own.level or LEVELS
-    if problems := (time_ledger(options, levels, own.ledger) if own.ledger
-                    else time_night(options, levels)):
+    if own.ledger:
+        problems = time_ledger(options, levels, own.ledger)
+    elif own.cost_to_others:
+        problems = time_others(options, own.cost_to_others, own.rounds)
+    else:
+        problems = time_night(options, levels, own.rounds)
+    if problems:
         raise RunError(f"WRONG: {problems}")
 
 

@@ -24,6 +24,7 @@ LEAST_CORES_SHOWN = 0.03
 
 @dataclass
 class Reading:
+    at: float
     machine: dict[str, float]
     threads: dict[int, tuple[str, float]]  # By ID, its kind and its seconds of CPU.
     metrics: str
@@ -48,6 +49,7 @@ def read(options: argparse.Namespace) -> Reading:
     assert disk
     node = Node(options.me, options.port, http_port=options.port + HTTP_PORT_OFFSET)
     return Reading(
+        time.monotonic(),
         {"user": cpu.user + cpu.nice, "kernel": cpu.system + cpu.irq + cpu.softirq,
          "idle": cpu.idle + cpu.iowait, "stolen": cpu.steal,
          "MB in": network.bytes_recv / 1e6, "MB out": network.bytes_sent / 1e6,
@@ -70,6 +72,20 @@ def show_node(first: str, last: str, seconds: float, everything: bool) -> None:
                                            for name, rate in rates.items() if rate >= 1))
 
 
+def show_between(first: Reading, last: Reading, options: argparse.Namespace) -> None:
+    seconds = last.at - first.at
+    summary.show(time.strftime("%T"), ", ".join(
+        f"{name} {(total - first.machine[name]) / seconds:.1f}"
+        for name, total in last.machine.items()))
+    used: Counter[str] = Counter()
+    for thread, (kind, total) in last.threads.items():
+        used.update({kind: total - first.threads.get(thread, (kind, 0))[1]})
+    summary.show("Cores", ", ".join(f"{kind} {total / seconds:.2f}" for kind, total
+                                    in used.most_common() if total >= LEAST_CORES_SHOWN * seconds))
+    if options.me:
+        show_node(first.metrics, last.metrics, seconds, options.all)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
@@ -78,20 +94,15 @@ def main() -> None:
     add("--tls", action="store_true", help="if the node has a certificate")
     add("--interface", default="eth0", help="on which to count traffic")
     add("--seconds", type=float, default=10)
+    add("--times", type=int, default=1, help="go on for so many spans, to find a bad one later")
     add("--all", action="store_true", help="show each kind of thread, every wait and the counters")
     options = parser.parse_args()
-    first, began = read(options), time.monotonic()
-    time.sleep(options.seconds)
-    last, seconds = read(options), time.monotonic() - began
-    summary.show("Machine", ", ".join(f"{name} {(total - first.machine[name]) / seconds:.1f}"
-                                      for name, total in last.machine.items()))
-    used: Counter[str] = Counter()
-    for thread, (kind, total) in last.threads.items():
-        used.update({kind: total - first.threads.get(thread, (kind, 0))[1]})
-    summary.show("Cores", ", ".join(f"{kind} {total / seconds:.2f}" for kind, total
-                                    in used.most_common() if total >= LEAST_CORES_SHOWN * seconds))
-    if options.me:
-        show_node(first.metrics, last.metrics, seconds, options.all)
+    first = read(options)
+    for _ in range(options.times):
+        time.sleep(options.seconds)
+        last = read(options)
+        show_between(first, last, options)
+        first = last
 
 
 if __name__ == "__main__":

@@ -100,7 +100,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [page-servers](page-servers.md) | Repair, cache misses and rebuilding a shard all borrow a page in the same way |
 | [borrowing-replicas](borrowing-replicas.md) | Replicas that store nothing, their log in memory, and cheaper replay |
 | [tls](tls.md) | TLS lies beneath the sockets, and peers key it by the cluster's secret |
-| [repair-and-restart](repair-and-restart.md) | Repair follows what commits suffer. A quick start after a power cut is only designed |
+| [repair-and-restart](repair-and-restart.md) | Repair follows what commits suffer. Voters keep little log for a start to replay |
 | [warm-successors](warm-successors.md) | Voters read the primary's hot pages, and every node its own after a start |
 
 ## SQL
@@ -182,7 +182,9 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [night-driver](night-driver.md) | How the night's clients measure without disturbing it |
 | [where-the-time-goes](where-the-time-goes.md) | What the nodes do and wait for in the night at 100 GB on disk, after each big change |
 | [the-nights-start](the-nights-start.md) | The night's first two seconds |
+| [the-tail-of-the-night-on-disk](the-tail-of-the-night-on-disk.md) | The evictor's bursts stopped pinned workers, so it takes breaks |
 | [cheaper-loans](cheaper-loans.md) | Why the night's reports slowed, and cheaper loans |
+| [cheaper-reports](cheaper-reports.md) | Cheaper reports and dumps, reads by sectors, and why restarted page servers read so much |
 | [the-night-at-ten-times](the-night-at-ten-times.md), [the-night-at-100-gb-on-many-machines](the-night-at-100-gb-on-many-machines.md) | The night beyond memory on separate machines |
 | [loans-over-a-distance](loans-over-a-distance.md) | With 2 ms between nodes, a loan takes 3 ms and seldom holds up a lock. The ceiling on separate machines is still unexplained |
 | [the-ceiling-on-separate-machines](the-ceiling-on-separate-machines.md) | What stops writes on page servers, on separate machines |
@@ -194,6 +196,6 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [leads-about-definitions](leads-about-definitions.md) | Suspected faults in stored definitions, and which proved true |
 | [waits-that-remain](waits-that-remain.md) | Waits that still obey no timeout, or hold up others |
 | [limits-of-disks-and-memory](limits-of-disks-and-memory.md) | Admitted limits of disks and memory, as tried on the program |
-| [figures-of-earlier-releases](figures-of-earlier-releases.md) | What the manual said of the speed of 0.1.0 to 0.3.0 |
+| [figures-of-earlier-releases](figures-of-earlier-releases.md) | What the manual said of the speed of 0.1.0 to 0.5.0 |
 | [runs-for-0.1.0](runs-for-0.1.0.md) | Comparisons with older builds, and figures that no longer hold |
 | [build-time](build-time.md) | A folder's sources are compiled and linted several to a unit |

@@ -78,3 +78,34 @@ A replica's replay took 0.05 of a core, so 40,000 a second would fill these mach
 - The lenders' counts of threads showed the cause: only 300 borrowers knew of them. A replica read the list of members after 200 s, to spare etcd, and until then borrowed from the voters. It now asks a voter.
 - After a change of primary, borrowers took the seats in the relay tree that full copies needed. In the third to fifth runs four lenders had none, and ran a second behind. Borrowers now have a tree of their own, which came after the last run.
 - Six lenders are too few to fill a thousand cold caches. Each sent only 33 to 64 MB/s, in over 20,000 packets a second, with 2,000 threads.
+
+## With enough lenders
+
+The last run had too few lenders, and came before borrowers had a tree of their own. With both mended, is lag's p99 within 150 ms, and if not, what do the late machines wait for?
+It takes the fifty machines again, and 24 lenders in place of six, so that each has 250 borrowers.
+
+**All the reports are now made, and lag still misses on the worst replica. It follows the cores that each host takes.**
+
+Two runs of 120 s offered 10,000 payments and 4,000 reports a second. Every answer was right, with 8,509 and 7,004 reports sampled. The tree was six deep.
+For the second we destroyed the ten machines that had lost most cores, and put 25 replicas on each of the others. So four fifths of its caches were warm, and its machines were chosen.
+
+| Run | Commits; their p99, ms | Reports; the worst machine's p99, ms | Lag's median, ms | p99 of each machine's worst replica: half / 90% / last | Machines within 150 |
+|---|---|---|---|---|---|
+| Fifty machines, just started | 10,000; 8.7 | 4,001; **20,275** | 18 | 174 / 466 / **1,855** | 20 of 50 |
+| Forty | 10,007; 43 | 3,992; **1,982** | 23 | 83 / 379 / **1,206** | 27 of 40 |
+
+| Cores of 4 that the host took, in the second run | Machines | Their worst replicas' p99, ms |
+|---|---|---|
+| Up to 0.1 | 10 | 36 to 109 |
+| 0.2 or 0.3 | 13 | 50 to 183 |
+| 0.4 to 0.9 | 16 | 78 to 432 |
+| 1.6 | 1 | 1,206 |
+
+In the first run the six worst machines were the six that lost over a core. Leaving out ten did not help the worst, since other hosts had turned busy three minutes later.
+From cold caches, quiet machines had up to 185 ms. We did not part that into the probe's own first loans and the relays above them.
+
+| Phase | The limit | Took | Computing, cores | Waiting, and for what |
+|---|---|---|---|---|
+| A commit reaching a replica | 17 ms: half of the 20 between batches, six hops of 1, and the probe's query | 18 and 23 ms | Replicas 62 of 200, and 56 of 160. The primary 1.4 and 1.5, sending 12 MB/s. etcd 0.3 | On the late machines, their hosts. Lenders were not watched while they worked |
+
+Not tried: 40,000 a second, which by those cores would fill the machines.

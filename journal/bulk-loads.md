@@ -115,3 +115,24 @@ Rows of over 512 bytes were also logged again by most splits, since a leaf with 
 
 The night's own rows hardly compress, and its load is bound by the generator's link. On twelve machines it took 611 s and its index 70, and on twelve others with these changes 407 and 57.
 Hosts differ by that much, so no gain is claimed. Loading on one machine was not timed again.
+
+## Every core to the end
+
+Watched in steps of 5 s on a primary with five workers, the scan of 410 million rows kept three busy. Of its five fibers, 1.2 waited for a temporary file and 0.7 for a loan.
+Then some ended while one went on for 9 s more. The ranges are cut at the highest level of the tree that has enough keys, so one can be twice as long as another.
+
+The trials had 160 million rows on a standalone node with 2 GB and 8 cores, which has no loans. They ran in turn on one virtual machine, whose host was busy.
+
+| Change | Seconds | The build from before, in turn | Verdict |
+|---|---|---|---|
+| Up to 32 ranges for each fiber, then new fibers to finish the sorters | 44.4, 50.6, 25.9 | 35.9, 33.4, 32.8 | Worse, twice |
+| And a sorter writes up to eight blocks for each wait, and has the kernel read one ahead | 25.3, 22.4 | The same | Kept. Its two parts were not timed apart |
+| **And the same fibers scan, finish the sorters and fill the tree** | 25.6, 19.8, 23.4 | 27.2, 27.1, 31.4 | Kept. The CPU stayed at 102 to 124 s |
+
+A crew takes only idle workers, and looks for them only when a piece starts. New fibers were wanted just as the old ones ended, so by that reasoning some pieces waited for whole others. We did not watch it happen.
+
+So the build takes about 0.8 of its time, on five cores of eight. The rest is mostly the wait for temporary files, which only writing and reading beside the fiber would hide. That was not built: a second buffer for each run halves a merge's width.
+
+A scan on page servers also asks for its next parent ahead. With that and the ranges, an index of [96 million pages](three-terabytes.md#second-question) took 166 s in place of 307, once each.
+
+The load itself was left alone. Across a network its sessions mostly wait for their client, whose link gave 250 MB/s.

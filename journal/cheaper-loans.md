@@ -70,7 +70,7 @@ On a shared machine that was overloaded, so only counts mean much. Reads are the
 | Reads a second | 3,057, 3,199, 3,040 | 1,714, 1,698, 1,641 | 0.54 | 0.6 |
 | MB a second | 58.7, 62.9, 58.8 | 24.6, 24.6, 23.4 | **0.40** | 0.35 |
 
-By arithmetic a fifth of those bytes is the padding of single leaves to blocks of 4 kB. Reading by sectors would meet the target, but [was no quicker](cpu-of-a-payment.md#fewer-reads-for-payees), so it is not built.
+By arithmetic a fifth of those bytes is the padding of single leaves to blocks of 4 kB. Reading by sectors would meet the target, but [was no quicker](cpu-of-a-payment.md#fewer-reads-for-payees), so it was not built then. [It has been since](cheaper-reports.md#reading-by-sectors).
 
 A cached dump takes about **1.2** of 0.5.0's CPU, where the target is 1.15. That is from two profiles, measured against the printing of rows, which is the same in both.
 Half of the difference is reading the side tree. Nothing was changed for it.

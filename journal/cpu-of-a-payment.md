@@ -91,6 +91,9 @@ That is 0.69 to 0.78 of the CPU, for a millisecond more. **The first row may be 
 0.5.0 was not in this run. In an earlier one, 64 unthrottled clients cost it and this release the same 76 µs, and those get no spacing. Nothing was measured beyond memory,
 where batches are already 0.75 ms apart, so less is to be gained.
 
+**In the whole night it gains far less.** In turn with 0.5.0, three times, a transaction took 92, 95 and 90 µs against 99, 101 and 99, and the median rose from 1.5 ms to 2.5
+([figures](../docs/performance.md#with-the-data-in-memory)). So the first row above was too high, or this release's other changes cost what the spacing saves. They were not told apart.
+
 Having the log's writer send to the voters itself was not built. By the profile it saves 2.5%.
 
 ## What is left

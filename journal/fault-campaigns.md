@@ -2,6 +2,7 @@
 
 These runs judged [the promises](../docs/promises.md) up to release 0.1.0, and just after it. They found three bugs
 before the release and one after, each of which kept a node or a command from working. None lost a commit.
+[The last section](#at-over-20000-commits-a-second-on-separate-machines) has the runs for 0.6.0.
 
 ## Before 0.1.0
 
@@ -110,3 +111,41 @@ consumer's tables equal to those of all four nodes.
 
 One run with `--crowd 10000 --pgbench-scale 30 --memory 32MB --nodes 4`, on 32 quiet cores, made 10,832 commits a second through eight faults in 31 s, outages
 included. It used packed leaves, queued changes, unread inserts and cached rows, and kept every promise. With page servers, ten faults have passed only at 2,156 a second.
+
+## At over 20,000 commits a second, on separate machines
+
+Do the promises hold at 20,000 commits a second or more, on real disks that lose power, with 0.6.0's new forms in use? One machine could not say.
+It reached that rate only with its folders in memory, never with page servers, and it cannot lose power.
+
+**Every promise that was checked was kept**, in two runs of each layout, with 27 million acknowledged commits in all. Only the last column averaged over 20,000 a second with its outages counted in.
+
+Each layout had four nodes of 8 cores and 1 GB of `memory`, and two borrowing replicas of 2 cores and 512 MB. The three page servers had 6 cores and 1 GB each.
+Every node had a virtual machine of its own, and etcd shared those of the first three. Their hosts were busy, and at times took over half of a machine's CPU.
+The accounts' wide values lay apart, and made three quarters of that table. Two sets of clients ran at once:
+
+- `run_history.py record --postings` checked SERIALIZABLE, kept snapshots, retried keys, schema changes and the rest of its list, but not its change stream or past moments. In the first runs it began a minute late.
+- A second recorder and checker, which are not in this repository, made the load. They replay every commit in a model, and compare each read, dump, streamed commit and node's last state with it.
+  In the first runs 640 clients made 95% payments. In the second, 896 clients made 38% payments and 60% updates of two rows, to reach the rate.
+
+| | Full copies | Page servers | Full copies | Page servers |
+|---|---|---|---|---|
+| Commit | `c6b40381` | `c6b40381` | `db798d5d` | `db798d5d` |
+| Seconds | 346 | 345 | 327 | 328 |
+| Commits a second, outages included | 16,400 | 19,400 | 19,200 | 26,200 |
+| In the median second | 19,000 | 21,200 | 21,900 | 28,600 |
+| Data at the end, in MB | 3,157 | 3,383 | 2,527 | 2,767 |
+| Faults | 10 | 12 | 12 | 12 |
+| The load's acknowledged commits, each also streamed | 5,666,841 | 6,692,852 | 6,283,213 | 8,613,017 |
+| Its commits of unknown outcome | 4,101 | 3,977 | 4,440 | 4,397 |
+| Reads of a snapshot, by both sets | 138,232 | 96,099 | 140,488 | 153,435 |
+| Serializable transactions that committed | 3,688 | 2,995 | 5,309 | 7,374 |
+| Imports of a kept snapshot by name | 1,516 | 1,166 | 1,507 | 1,668 |
+| Retried keys that were found paid | 2,784 | 2,320 | 4,235 | 5,355 |
+| Dumps compared | 6 | 6 | 6 | 3 |
+
+In each run the primary lost power, and was killed, paused, cut off from the other nodes and switched over. All nodes lost power at once. One node lost power during a one-way
+partition, and one came back with an empty disk. A borrowing replica was killed, and the other paused. Page servers lost power, one in the first run and all three in the second,
+and one was paused for 14 s. The second run with full copies also cut the spare replica's power.
+
+A voter was replaced in three of the four. Two dumps failed with an error, because the node that they were given was down or catching up. After a change of primary, the rate often took 10 s or more to come back.
+How much of that is the clients' own reconnecting was not measured.

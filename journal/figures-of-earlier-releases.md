@@ -1,7 +1,190 @@
 # Figures of earlier releases
 
-These stood in the manual until 0.4.0, and are kept with their commands as a start for the next measurement.
-[Performance](../docs/performance.md) has today's. Those before the heading of 0.1.0 are of 0.2.0 or 0.3.0.
+These once stood in the manual, and are kept with their commands as a start for the next measurement.
+[Performance](../docs/performance.md) has today's. Those that name no release, and come before the heading of 0.1.0, are of 0.2.0 or 0.3.0.
+
+## What the fixes of 0.5.0 cost
+
+The cached night, `bench/run_night.py --rate 40000`, on one machine with 32 cores. The two releases ran in turn, three times each.
+Runs with a star lost two or three cores to the host, and missed the target for p99.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| The primary's CPU for a payment, µs | 101\*, 102\*, 103 | 104\*, 105, 107 |
+| p99 in the worse minute, ms | 321\*, 2,227\*, 8.3 | 1,380\*, 6.1, 5.1 |
+| Reports a second | 41,500\*, 40,500\*, 59,000 | 45,400\*, 60,400, 56,600 |
+
+Three more runs of each, of `bench/run_night.py --size small --rate max --seconds 15` and of single statements on one node:
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| An unthrottled dump beside payments and reports, MB/s. The cause has not been traced | 1,072 to 1,102 | 869 to 902 |
+| Inserting a million rows that each call an immutable PL/pgSQL function, s | 0.28 to 0.30 | 1.35 to 1.45 |
+| A million calls of `current_setting` in a loop, s | 0.16 to 0.17 | 0.32 to 0.34 |
+
+And of [the reports beyond memory](#reports-beyond-memory-and-on-many-replicas-on-030-and-040), each on fresh data:
+
+| The node's CPU | 0.4.0 | 0.5.0 |
+|---|---|---|
+| A report of the night's mix, µs | 445, 597, 582 | 526, 545, 541 |
+| Summing a column from disk, ns a row | 107, 125, 114 | 98, 105, 99 |
+
+All of these are of builds on the way to 0.5.0, without its last fixes.
+
+## Faults at peak load, on the way to 0.5.0
+
+`bench/run_peak.py` runs seven nodes in three zones on one machine, under the night's writes and reports, through overload, faults, slow machines and an
+upgrade. It records every write, and checks each node against the record. These are single runs on 32 cores, with 1 million accounts and 50,000 writes a second.
+Each cell has the seconds of the longest gap between commits, until nine tenths of the rate is back, and until p99 is.
+
+| Case | Sessions | Full copies | Page servers |
+|---|---:|---|---|
+| The busiest account is locked for 1 s | 9,990 | 0, 0, 1.5 | 0, 0, 1.5 |
+| The primary is killed and started again, at 70,000 a second | 10,000 | 0.5, 1.3, 2.5 | 0.5, 1.3, 5.0 |
+| The primary is paused for 4 s | 512 | 2.0, 2.3, over 9 | 2.0, 2.3, 4.5 |
+| The primary's syncs take 15 ms longer | 512 | 0.1, 6.0, 6.8 | 0.1, 6.0, 8.3 |
+| So do its messages | 512 | 0.3, 5.5, 6.8 | 0.3, 5.8, 7.0 |
+| Both, on a voter | 512 | 0, 0, 0 | 0, 0, 0 |
+| Both, on a page server | 512 | | 0, 0, 0 |
+| A relay's messages take 100 ms longer | 512 | 0, 0, 0 | Not measured |
+| The primary's zone falls silent | 512 | 2.0, 2.0, 3.0 | 2.0, 2.3, 3.3 |
+| Another zone does | 512 | 0, 0, 0 | Not measured |
+| Every node is upgraded, put back and upgraded again | 512 | A gap of 0.09 | A gap of 0.08 |
+
+With page servers, the slow voter and page server had 5 million accounts, 400 MB a node and 20,000 writes a second. The slow relay's child lagged for 7.9 s.
+After the pause, the slow messages and the lost zone on full copies, the successor had only four cores for its eight workers. The paused primary answered as a replica 0.8 to 3.2 s after waking.
+When 10,000 sessions offered twice what 512 can make, full copies served 138,400 a second and page servers 144,300, or 95% and 99% of that capacity.
+
+The upgrade's three rounds took 21 s on full copies, and 61 s with page servers. p99 rose to about 200 ms in each second that had a switchover.
+
+## The cached night on 0.3.0 and 0.4.0
+
+`bench/run_night.py --rate R`, as root on one 32-core machine for two minutes, three runs of each release in turn with 0.4.0's driver. Both
+held each rate and dumped 550 MB/s. 0.4.0 met every target in three runs of three at 40,000 a second, and in one at 60,000.
+
+| | 0.3.0 at 40,000 | 0.4.0 at 40,000 | 0.3.0 at 60,000 | 0.4.0 at 60,000 |
+|---|---|---|---|---|
+| p99 in the worse minute, without the first 2 s; target 10 ms | 5.5, 5.9, 5.5 | 5.7, 5.4, 5.1 | **11.2**, **217**, 9.7 | **15.2**, **12.3**, 7.8 |
+| The same with them | 7.9, 7.9, 8.2 | 7.6, 7.3, 6.5 | 162, 217, 88 | 118, 156, 119 |
+| Lag, p99; target 50 ms | **79**, 46, **111** | 9, 9, 9 | **223**, **129**, **257** | 11, 12, 10 |
+| Reports a second | 61,700 to 74,700 | 55,500 to 58,100 | 49,000 to 51,800 | 38,500 to 48,200 |
+| The primary's CPU for a transaction, µs | 96 to 100 | 102 to 103 | 80 to 83 | 84 to 86 |
+
+At 60,000 a second, the 13 nodes write as much as their one disk sustains. A host that takes cores away, or stalls that disk,
+[makes the night miss at any rate](the-cached-nights-tail.md).
+
+These figures are of an earlier build of 0.4.0. A later one missed only the p99 in four runs of four at 60,000, with 79 to 466 ms. The release has changes for the
+causes that were found.
+
+## Ten and fifty times the memory, on separate machines
+
+These are of builds before 0.6.0, on 13 machines with TLS, for ten minutes. Each of 12 replicas has 4 cores, and shares them with its readers. The primary has 8: five for its
+workers, with `pin_workers`, and three for the writers. A round trip takes 2 ms.
+
+    bench/run_night.py --size full --accounts 42000000 --rate 30000 --seconds 600 --clients 1536 --threads 12 \
+        --writer-cores 5-7 --client-cores 5-7 --spread NAME --primary HOST:PORT --replica HOST:PORT ...
+
+**The night does not meet its targets at these sizes.** One run of each, with misses in bold:
+
+| | Target | Ten times: 42 million accounts, 1 GB | Fifty times: 84 million, 400 MB |
+|---|---|---|---|
+| Commits a second, of those offered | 40,000; 20,000 at fifty times | **29,985** of 30,000 | 19,993 of 20,000 |
+| Their p99 by minute, ms | 10 | **58 to 229** | 9.3 to **19** |
+| Reports a second | 20,000 | 36,500 | 43,100 |
+| Their p99 on the worst replica, ms | 500 | **1,776** | **794** |
+| Lag on the worst replica, p99, ms | 50 | **58** | **52** |
+| Dump, MB/s | 500 | 525 | 548 |
+
+Those builds served reports' reads in the order asked. Serving [the oldest report first](short-and-long-work.md#the-same-pile-up-at-the-disk) cuts their p99 to about a quarter on two such replicas.
+At 30,000 a second the primary's machine is 90% busy, and the writers take a quarter of it.
+
+These machines cannot show the target at all. [A server with no database](../bench/probe/commit_probe.cpp), which only exchanges the same messages and
+syncs as many bytes, had this p99 in ms, in runs of 30 s:
+
+| Offered a second | 20,000 | 35,000 | 41,000 | 47,000 |
+|---|---|---|---|---|
+| With the writers on the primary's machine | 7.8 | 7.0 | **19** | **25** |
+| With them on another | **16** | 9.9 | | **14.5** |
+
+## Writes alone beyond memory, on 0.3.0 and 0.4.0
+
+    bench/run_night.py --only writes --replicas 2 --accounts 21000000 --memory 512MB --replica-memory 512MB \
+        --rate max --clients 256 --seconds 64 --dir data
+
+On one 32-core virtual machine, with the primary on 8 cores, three runs of each release in turn. The later two reused the first one's data,
+and lasted 48 s from a cold cache. Only the first pair had the host's cores throughout, so the gain rests on that pair.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Commits a second | 36,500, 45,400, 39,600 | 58,900, 35,600, 41,000 |
+| p99 in the worse minute, ms | 14.4, 12.7, 12.3 | 8.7, 13.1, 11.2 |
+| The primary's CPU for a transaction, µs | 138, 117, 132 | 91, 133, 124 |
+| Its page reads | 1.59 | 1.05, 1.18, 1.18 |
+| Its bytes written | 890 to 940 | 870 to 1,040 |
+| Cores that the host took, on average | 0, 0.1, 0 | 0, 0.7, 0.2 |
+
+## Purging, on the way to 0.4.0
+
+    bench/run_night.py --only writes --replicas 0 --accounts 21000000 --memory 512MB --clients 384 --threads 4 \
+        --rate 40000 --purge 50000 --seconds 60
+
+One run, with the node on 8 of a machine's 32 cores and no TLS. Old transfers were deleted and cleaned up at 47,300 a second,
+which is 1.5 times as fast as they arrived, against a target of 1.25. The database's size stayed within 2% of where it began.
+The writers held their 40,000 a second, with a p99 of **31 ms**.
+
+    bench/run_soak.py --accounts 6000000 --memory 150MB --clients 192 --threads 1 --rate 12000 --purge-rows 100000
+
+**An hour has been run only at 12,000 a second**, once, and before the cache left room for the program's code. Resident memory rose from 157 MB to 167 in
+25 minutes, and then stayed between 166 and 170. A snapshot of five minutes took the database from 2.2 GB to 3.2, and all of that was back within a minute. Other work shared the four
+cores and often starved the writers, so the run says nothing of p99.
+
+## Reports beyond memory, and on many replicas, on 0.3.0 and 0.4.0
+
+    bench/time_reports.py --size small --replicas 0 --accounts 8400000 --memory 205MB --seconds 2 --rate 1000 --clients 8 --dir data
+
+The node's CPU on 4 of 32 cores, three runs of each release in turn, each on the data that its last left. The reports' figure includes the writes beside them.
+
+| | 0.3.0 | 0.4.0 | Ratios | Target |
+|---|---|---|---|---|
+| A report of the night's mix, µs | 529, 719, 1,048 | 346, 484, 744 | **0.65, 0.67, 0.71** | 0.55 |
+| Summing a column from disk, ns a row, the median of three | 250, 235, 324 | 89, 119, 116 | **0.36, 0.51, 0.36** | 0.2 |
+
+With `--replicas 8 --replica-workers 2 --accounts 10000000`, all cached, and two cores for each replica. One run, in ms elapsed, the median of the last seven of ten:
+
+| Aggregate | On one replica | On eight | Times as fast; target 5 |
+|---|---|---|---|
+| By region | 59 | 30 | **2.0** |
+| By day | 227 | 82 | **2.8** |
+| By a pattern in a long text | 347 | 82 | **4.2** |
+
+## Loads and index builds, on the way to 0.4.0
+
+    bench/time_loads.py --size small --replicas 0 --memory 2GB --accounts 1000000 [--engine postgres]
+
+Nanoseconds of the server's CPU for each of a million rows, up to the end of a checkpoint: Baton's, and then PostgreSQL 18's. One run, on two cores of a busy machine.
+
+| | `transfers` | `accounts` |
+|---|---|---|
+| `COPY` in the key's order | 1,090 / 2,500 | 1,730 / 3,470 |
+| With an index | 1,630 / 4,890 | 2,230 / 5,080 |
+| Shuffled | 1,410 / 3,720 | 3,110 / 5,260 |
+| Shuffled, with an index | 2,310 / 6,640 | 3,760 / 7,430 |
+| Building that index | 400 / 800 | 520 / 2,620 |
+
+## The night at 100 GB in memory, before 0.5.0
+
+`bench/run_night.py --size 100gb` on one 32-core machine, with one copy of each page, ran once. Its host took up to 2.4 cores during the night.
+Every answer of the night was right, a whole dump included. Misses are in bold.
+
+| | The night at 20,000 a second, for 180 s | Writes alone at 50,000, for 124 s |
+|---|---|---|
+| Commits a second | 20,000 | **44,500** |
+| p99 in each minute, without the first 2 s | 15, 16 and 23 ms | |
+| Longest stall | 195 ms | **226 ms** |
+| Reports a second, and their p99 | **13,300** and **600 ms** | |
+| Lag, p99 | **192 ms** | 10 ms |
+| Dump | 533 MB/s | |
+| Page files against live pages | 1.03 | 1.03 |
 
 ## Writes alone beyond memory, on 0.2.0
 
@@ -24,7 +207,7 @@ After the ten-minute night, with 9.5 million more transfers and the dump's old v
 an account.
 
 A rate can fall by a third in its first minute, as the queues fill and merging begins. This is one standalone node on
-8 cores, measured without [the mirror of its log](../docs/storage.md#formats), with plain `pgbench`, 256 clients and no TLS, for 100 s. The runs are in order, on one machine:
+8 cores, measured without [the mirror of its log](../docs/formats.md#pages-on-disk), with plain `pgbench`, 256 clients and no TLS, for 100 s. The runs are in order, on one machine:
 
 | Accounts, and `memory` | Commits a second | From 60 to 80 s | p99 | Load and index build | Opens after a kill in |
 |---|---|---|---|---|---|

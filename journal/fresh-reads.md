@@ -31,6 +31,7 @@ The answer is a position as clients number it, so one from before `baton recover
 
 The wait is in `Session::admit`, which every statement passes, before the session looks at the catalog. Waiting where a snapshot is taken would be too late, since a
 statement on a table that was just made fails when it is parsed. It would also wait once for each query inside a function, where the promise asks for one.
+A function that [turns the setting on](bugs/function-turned-fresh-reads-on.md) waits at its first query.
 An unnamed Parse and the Bind that came with it share a wait. `SET` does not wait, or a session on a replica that is cut off could not turn the setting off.
 
 ## What the tests showed
@@ -43,6 +44,14 @@ An unnamed Parse and the Bind that came with it share a wait. `SET` does not wai
 The first asking thread looked for its stop every 100 ms, and a closing node joined it before it turned clients away. The history checker saw a session
 that connected after the node had said that it was shutting down. The thread is now woken, and joined after the sessions have ended.
 
-## Not yet measured
+## What it costs
 
-The night's reports with fresh reads, against without. `PGOPTIONS='-c baton.fresh_reads=on' bench/run_night.py` should give that.
+In runs of 12 s, the night's reports ran at [0.71, 0.95 and 0.72](../docs/performance.md#serializable-and-fresh-reads) of their rate without it, against an aim of 0.85. The replicas' cores were full either way, so a report took more CPU.
+The primary spent 0.6 of a core on answering.
+
+I guessed that nearly every report had a round of its own, and had a session let the others that are ready go first before it asks. On one busy core with 160 sessions that changed nothing:
+the asking thread woke 0.2 times for each report and took 4% to 5% of the replica's CPU, with the change or without. It was dropped. That share would explain the run at 0.95.
+
+To see where the time goes, three more pairs ran for 30 s with `--waits`, on another machine and with no change to how a replica asks. They gave 0.95, 0.88 and 0.87. **Why two of the short runs were so much worse is not known.**
+The replicas spent 0.3 of a core more in the kernel. A report waited 4 ms for its round and 12 for replay, most of that probably in its worker's queue after each wake-up. Sessions that wait leave that queue short,
+so admission lets nearly all of them in: 68 waited to be admitted, against 1,180 without fresh reads. Each then comes back to cold caches up to twice. Waking a session only once, after both waits, is the next thing to try.

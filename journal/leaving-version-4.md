@@ -46,6 +46,15 @@ Indexes and checks hold nothing that cannot be had again, so the second rule sti
 The first version made a column wait whenever it depended on a time zone that no role had stored. An existing test showed how common that is: `v::date`, written from Tokyo. Now every zone and order of dates is
 tried, each only as far as its first wrong row, and values that one of them explains are kept. Search paths are not guessed, since what they find would run with the owner's rights.
 
+## A stale key before the raise
+
+A unique generated column can hold a value that 0.4.0's function gave. A second row with the same inputs then gets today's value, and no conflict. That cannot be closed at version 5.
+
+- Any node of 0.5.0 may lead until the raise, and takes that row. So the raise has to cope with such rows whatever this release does before it. It does: the column waits with 55000, and computing it again fails with 23505.
+  `test_the_raise_finds_a_duplicate_that_a_stale_key_took` runs both releases.
+- A primary of this release could compare in memory, and refuse writes where values differ. But a value that a replaced function or a renamed label rightly left differs too, and there PostgreSQL takes the second row.
+  Nothing records which past it was. Only the operator can say, and version 5 has no place to store that word. So a sound table would refuse writes until the raise, which is the step that cannot be undone.
+
 ## The third voter
 
 A primary on probation no longer stops waiting for a voter, nor replaces it. `baton recover` ends the wait if a majority has the same pages.

@@ -114,4 +114,68 @@ could not be had for longer, and release 0.5.0 was not run. Baton had filters, s
 The first row flatters Baton: stored queues put off merging, and the runs ended before most leaves were due. The delete's margin is within what one run can tell, and PostgreSQL took 4 s on another machine.
 
 At forty times the pool is 36 MB of the 100, or about a hundredth of the data. By a count on another machine, a payment has 2.8 misses: 1.3 for accounts, and one where a filter is too small or missing. Most of them read a stored queue too, which adds 2.4.
-Keeping the queues of leaves that are often read in memory, or beside their pages, should save about half of those. That was not tried.
+The next section takes that up.
+
+## Where the reads went
+
+A build that logged each miss and each write by tree ran 350,000 pipelined payments on copies of one folder, with 100 MB and 5.2 million payments of history. The machine was busy, so these are only counts,
+from the last 70,000 payments of one run each.
+
+| Reads for a payment: pages, and stored queues | Before | After |
+|---|---|---|
+| Accounts | 1.43 and **1.21** | 1.48 and 0 |
+| The two random keys, where a filter was wrong or missing | 0.88 and 0.86 | 0.66 and 0.65 |
+| Merchants | 0.19 | 0.21 |
+| Leaves too full for an unread insert | 0.06 and 0.05 | The same |
+| Inner nodes | 0.03 | 0.04 |
+| Merging | Under 0.02 | 0.05 |
+
+We had expected inner nodes and merging to matter, and neither did. But inner nodes are why accounts miss. Of the pool's 33 MB, queues had 11, filters 5.4, free blocks and holes about 6, and inner nodes 6. That left 2 for leaves.
+
+| Change, each on top of the last | Reads | kB of bundles | |
+|---|---|---|---|
+| None | 4.76 | 3.2 | |
+| Groups that often miss are not spilled, and eight neighbours' filters share a chain | 3.11 | **5.1** | By the first table, 1.2 of that gain is the first change's and 0.4 the second's |
+| The counts of misses have tags, and such a group's page is merged at 768 bytes | 3.14 | 3.3 | Kept. The two were not run apart |
+| Half as many free blocks, shorter runs of pieces, and that room for queues | 2.97 | 2.5 | Kept, for small pools. The queues' larger share is for all, and the night was not run for it |
+| In place of that: an evicted page is merged at 640 bytes, not 1,536 | 3.08 | 2.9 | Not kept. It wrote 0.3 kB more of pages |
+
+**The filters' directory had four bytes for every page,** and only one page in eight had a filter. That was 2.4 of their 5.4 MB. A directory by runs would not have helped, since splits interleave the trees' pages.
+A chain for eight neighbours costs 0.3 MB, and four bytes in each filter. They are still at their smallest size here.
+
+**The first count of misses had no tags.** So by arithmetic 2.6% of the cold groups shared a count with a busy one, and kept their queues too. With the accounts' own, that took half of the memory that spilling needs.
+
+Of about 9.5 kB written, the log and its mirror took 4.5, bundles 2.5, pages 1.0, and the rest, mostly journals, 1.5. Bundles grow until their pages are merged, so we infer 11 to 13 kB for a node that runs for long.
+A smaller log write or a second level of bundles would need a new stored form.
+
+[The timed runs](../docs/performance.md#a-ledger-with-random-keys) came after all of these. Their reads rose from 2.7 to 4.5 as the data grew from 43 to 49 times the memory. That was not counted by tree.
+We suspect that inner nodes then no longer fit. A pipelined payment took 507 to 667 µs of CPU, against 842 to 936 on 0.5.0 and 1,226 to 1,549 on PostgreSQL. The interactive form missed its rate every time.
+
+At ten times the memory, one count on the busy machine gave 0.52 and 0.49 reads, on a folder that had just been used at forty times. The earlier timed run had 0.15.
+The old code was not counted on that folder, so we do not know whether these changes or the folder made the difference.
+
+## Slow reports
+
+300,000 cached payments and 3,000 other tables. The figures are ms of CPU on a busy machine, from one run of 10 to 300 queries each.
+
+| | Before | After | PostgreSQL 18 | Change |
+|---|---|---|---|---|
+| psql's pattern for a name | 23 | 0.2 | 0.2 | `~ '^(name)$'` narrows as an equality does |
+| `pg_depend` by `refobjid` | 21 | 0.17 | 0.10 | A constant that names a relation narrows it. A join may not, since other objects would cost a whole scan for each row |
+| `pg_constraint` by `confrelid` | 6.4 | 0.23 | 1.2 | It starts from the tables that refer to that one |
+| A merchant's payments within ten minutes of each other | 897 | 16 | 38 | A hash join of a table with itself is charged for the pairs of its commonest value |
+| `OFFSET 100000` by time | 355 | 2.7 | 17 | The scan counts entries and fetches no row, and the planner knows that |
+| `OFFSET 10000` for one merchant | 3.0 | 0.4 | 4.1 | The same |
+| The first of those with a filter, or with `id` to break ties | 88, 108 | **79, 121** | 19, 22 | None. It sorts the table, since nothing tells the planner that the index's order is nearly the table's |
+| Each table's number of columns, by a subquery | 36 | **46** | 16 | Rows remember their columns' places, which were 16% of a profile. No gain showed through the noise. Another 19% measures tables whose sizes nobody asks for |
+
+Five other joins on a range of time were quicker than PostgreSQL's, or level, before and after.
+
+**A batch by `ctid`** now reads one key for each value, and the filter still compares the hash. So whatever does not know of this, such as a parallel piece or another replica, scans the table and is still right.
+Its test found [a wrong answer after a wait](bugs/old-ctid-after-a-wait.md).
+
+## Under faults
+
+With `--postings`, the history checker loads this schema, retries three keys in ten, and runs `check.sql` in snapshots on every node. `tests/history/test_faults.py` runs that through kills, switchovers and lost tails,
+also with every leaf evicted at once. Its history has only 2,000 payments, so stored queues meet faults in `test_stored_queues.py`, on other tables.
+One run by hand had both on this schema, with `BATON_DEBUG_EVICTION=1 BATON_DEBUG_SPILLING=1`. It kept every promise through 17 faults in 70 s, but paid only 104 keys on a busy machine.

@@ -4,7 +4,7 @@ The journal admitted each of these from reading the code. Here each was run once
 
 | Limit | What happened | Outcome |
 |---|---|---|
-| Deep stacks are outside `memory` | 450 MB, where 357 are allowed | [Fixed for calls, and nearly for plans](bugs/deep-stacks-escape-memory.md) |
+| Deep stacks are outside `memory` | 450 MB, where 357 are allowed | [Fixed for calls, and nearly for plans](bugs/deep-stacks-escape-memory.md). We later hoped that a larger crowd would fail every time, and so give a test. But 900 and 2,000 sessions under 200 CTEs stayed within the limit, and 400 CTEs are refused |
 | A streamed row has three copies | 470 MB, where 346 are allowed | [Fixed](bugs/consumers-of-a-large-row-escape-memory.md) |
 | C libraries are outside `memory` | Crowds of long statements, long bodies, regular expressions and huge numbers stayed under 250 MB of 256. The first two were refused | Not reproduced |
 | A replica holds its primary's whole catalog | 769 tables of 400 columns, all that a primary with 2 GB takes, brought a replica with 64 MB to 138, where 134 are allowed. It answered | Stays. Refusing would stop its replay, so it needs a catalog that loads in parts |

@@ -92,7 +92,7 @@ With [kept snapshots](kept-snapshots.md) or [the history](recent-past.md), the n
 A reader takes a link in its next step, not at once, so that a scan still fetches a leaf's versions together.
 Linking across a base that had narrowed its margins made the model test stop at a delta that did not fit.
 
-`bench/time_kept_snapshots.py --keep` ran once for each, on three cores of a busy machine, with 60,000 to 80,000 accounts and about 900,000 payments. The figures are a
+An earlier form of `bench/time_kept_snapshots.py` ran once for each, on three cores of a busy machine, with 60,000 to 80,000 accounts and about 900,000 payments. The figures are a
 replica's CPU in each of the eight snapshots, over a new snapshot's. The aim was 3 at most.
 
 | | A hot row's lookup | The first sum | A later sum | `COPY` |
@@ -103,7 +103,7 @@ replica's CPU in each of the eight snapshots, over a new snapshot's. The aim was
 The generations gain the first sum and `COPY`, and the cached columns the later sum. **A first scan misses the aim**, as the oldest snapshot's always has. A new snapshot sums a row in about 40 ns, and one step back
 takes about 280, of which decoding and copying are a fifth each. Only an old value that stays in the leaf could close that.
 
-**The writers' rate beside eight kept snapshots has not been timed**, nor was any snapshot kept for 30 minutes. A payment's log was 221 bytes with them, 205 before the generations, and 185 with none kept.
+A payment's log was 221 bytes with them, 205 before the generations, and 185 with none kept.
 
 ## What a step back costs
 
@@ -130,3 +130,28 @@ that is 45 to 60 ns, against about 140 now, and the profile is flat. So two step
 |---|---|
 | Links of fixed width | It would save about a fifth of a step, and is a new format |
 | Decoding only the wanted bytes of a packed leaf with unseen writers | A delta that changes the length could move unwanted bytes into wanted places, so each row needs a way back |
+
+## Copying versions together
+
+The profile's largest stalls were a second lookup of each version's page, and the decoding of bytes that had only just been stored. These are ns of CPU a row for a first sum, on a busy
+machine, with 300,000 accounts, 2.8 million commits and no writers. Each row ran just after the unchanged program, whose figures are in brackets.
+
+| | Oldest of eight | Fourth | Newest |
+|---|---|---|---|
+| A scan copies 64 versions, and then decodes them | 507 (529) | 427 (463) | 178 (180) |
+| And decodes four long varints a word at a time, with three functions flattened | 416 (548) | 391 (456) | 165 (181) |
+
+I expected 40% from the first, and it gave about 6%. Both give about a sixth, and were kept. The profile is as flat as before. A new snapshot summed those packed leaves in 15 ns a row.
+
+## At the night's size
+
+[The figures](../docs/performance.md#kept-snapshots-and-the-history) are far worse than the small runs' 3 to 9 times: a first sum takes 5 to 55 times a new snapshot's CPU, and `COPY` up to 5.3.
+The cost rises evenly with age, by about 220 ns a row for each generation, though a row needs only about two steps. The likely cause is that 3.9 GB of versions did not fit the replica's 2 GB.
+A third of the rows do not change in any one generation, so a scan needs some of every later generation's pages, and reads them all. Reads were not counted. The fifth sum was still slow, since a full pool
+waits for four scans before it caches a stripe's columns.
+
+**So the aim of 3 times is missed, and tuning cannot meet it.** A scan would have to find each generation's old values in key order and in columns, which is a new stored form.
+
+The writers made 0.87, 0.84 and 1.00 of their twin's rate. Those turns began just after the eighth keep, when nearly every change to a cold row makes a base, so they are the worst part of a generation.
+While the first seven were kept, the two clusters ran side by side and shared their clients' cores, and the ratio was 0.93. In a profile just after a keep, making a version takes 3.7% of the primary
+and appending it 6.3%, both mostly in cache misses. Leaving out the search for the last anchor might save 1%, and was not tried.

@@ -64,7 +64,7 @@ The last row's leaves still had the first's removals in their queues. Tables and
 On a quiet machine, 21 million accounts with 512 MB then purged 47,300 rows a second beside 40,000 writes, where 0.3.0 made 31,400 at twice that size and left its writers behind.
 
 A standalone node with 21 million accounts and 256 MB took 6,000 writes a second for 58 minutes, beside a purge that was set to the same rate. After the first minute it held 252 to 261 MB, and
-its page files 3.0 to 3.5 GB, with no trend. Its books and `baton check` were right near the end. The machine was overloaded with other work, so its p99 of 0.07 to 8 s says nothing. [Another hour](../docs/performance.md#purging) had twice that rate, and none has had the full one.
+its page files 3.0 to 3.5 GB, with no trend. Its books and `baton check` were right near the end. The machine was overloaded with other work, so its p99 of 0.07 to 8 s says nothing. [Another hour](figures-of-earlier-releases.md#purging-on-the-way-to-040) had twice that rate, and none has had the full one.
 
 ### Deletes that read no index leaf
 

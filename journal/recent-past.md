@@ -43,4 +43,4 @@ Answering with a chunk's first snapshot broke `past_moments_are_exact` 14 times 
 
 In one run of `bench/time_kept_snapshots.py --history 10s` on three busy cores, its thread took 0.19 µs a commit. A payment's log grew from 185 to 212 bytes,
 mostly for the bases that an old floor always causes.
-That run made 12,000 commits a second. **Its cost at 40,000 has not been timed**, and the sizes above are arithmetic.
+That run made 12,000 commits a second. [At 40,000](../docs/performance.md#kept-snapshots-and-the-history) the rate and p99 did not change. That history was 15 s long, so the sizes above are still arithmetic.

@@ -30,6 +30,6 @@ looked worth spreading. So each run measured its range twice, and each measure b
 
 ## Eight replicas
 
-[They are 2.0 to 4.2 times as fast as one](../docs/performance.md#reports-beyond-memory-and-on-many-replicas), where the target is 5. Each aggregate took 23 to 54 ms more than an eighth of its time alone.
+[They are 2.0 to 4.2 times as fast as one](figures-of-earlier-releases.md#reports-beyond-memory-and-on-many-replicas-on-030-and-040), where the target is 5. Each aggregate took 23 to 54 ms more than an eighth of its time alone.
 That was not traced. With three replicas, a profile put under a tenth of the CPU outside the aggregate itself, so it is probably waiting. The suspects are a new connection for each query,
 the import of the snapshot for each of six shares, and shares that move to a node with no chunks of them.

@@ -78,7 +78,7 @@ A worker now looks at its sockets once more before a nap, which took 0.4 to 0.6 
 The last row shows no gain from letting each worker release its own commits, where the profile promised 1.5%. That is below what these runs can see.
 It is kept because the old way grows with the batch, on one thread. Longer spins cut yields and parks by two thirds, gained nothing, and are not kept.
 
-In turn with 0.3.0 ([figures](../docs/performance.md#writes-alone-beyond-memory)), the one quiet pair gave 1.61 times the rate and 0.66 of the CPU. That includes
+In turn with 0.3.0 ([figures](figures-of-earlier-releases.md#writes-alone-beyond-memory-on-030-and-040)), the one quiet pair gave 1.61 times the rate and 0.66 of the CPU. That includes
 index inserts that read nothing. The other two pairs gave no gain. Their syncs took twice as long and their profile had the same shape, so we blame the host, but
 have not ruled out older data.
 

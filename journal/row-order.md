@@ -65,6 +65,6 @@ With [filters](key-filters.md), whose page has the method, a key's index is chea
 There are two such moments. A migration makes an empty table and then its indexes, of which one starts with a time. And `pg_restore` adds the key to rows that lie in the order of a time.
 The second will also take tables like `accounts`, if they have the time of their creation. Those then cost what they did in PostgreSQL, and the key is added without copying the table.
 
-The choice is not recorded as an option, since PostgreSQL would refuse that in `pg_dump`'s output. `baton dump` sees it by the key's having a size.
+The choice is not recorded as an option, since PostgreSQL would refuse that in `pg_dump`'s output. `baton dump` sees it by the key's having a tree of its own.
 
 This misses a table that is filled under its key and only then indexed, a random key that is text, and a `baton restore` of PostgreSQL's dump, which declares the key first. Those still need the option.

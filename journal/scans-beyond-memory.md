@@ -66,6 +66,6 @@ The machine was too busy for timing, so these are shares of a sum's profile, whi
 
 **Wrong guess: requests were short because the buffers were.** They averaged 31 to 37 kB. A leaf of `accounts` is 9.5 kB, so each one that was cached or had been rewritten cut a read in two.
 
-[On a quiet machine](../docs/performance.md#reports-beyond-memory-and-on-many-replicas) the sum is 2.0 to 2.8 times as fast as 0.3.0's, and the mix takes 0.65 to 0.71 of its CPU. **Both still miss,
+[On a quiet machine](figures-of-earlier-releases.md#reports-beyond-memory-and-on-many-replicas-on-030-and-040) the sum is 2.0 to 2.8 times as fast as 0.3.0's, and the mix takes 0.65 to 0.71 of its CPU. **Both still miss,
 and these changes show no gain there**, though the code before them was never timed on that machine. The checksum and the kernel are now 38% of a sum, and both go by the bytes read. So five times needs
 columns that can be read and checked apart from their leaves' texts, which is a new format.

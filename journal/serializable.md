@@ -71,9 +71,12 @@ The pipelined runs did not fill the primary's cores. It spent 7% to 15% more CPU
 | Interactive | 2,424, 2,753, 2,524 | 2.0 | 15,181, 17,443, 15,890 | 6.3, 6.3, 6.3 |
 | Interactive, one merchant | 218, 229, 224 | 37 | 2,475, 3,017, 2,646 | 11.4, 13.2, 11.8 |
 
-**The cost to others is below what such short runs can show.** The first row's READ COMMITTED gave 45,964, 42,740 and 52,118 in a build that collects no keys, and 46,007, 50,007 and 47,186 beside open
+**Three such short runs could not show the cost to others.** The first row's READ COMMITTED gave 45,964, 42,740 and 52,118 in a build that collects no keys, and 46,007, 50,007 and 47,186 beside open
 serializable transactions. That build's other rows were 50,011, 45,485 and 50,925, and 31,365, 33,545 and 33,158, so its medians were 1% to 12% higher, with ranges that overlap.
 A profile on a shared machine is finer: the new functions take 0.35% of the primary's samples while nobody watches, and 0.8% beside watchers. That leaves out their calls of `memcpy` and `malloc`.
+
+So both builds were kept running, and took [48 turns of 2 s](../docs/performance.md#serializable-and-fresh-reads). The other build has `written_.add(span)` taken out of `Transaction::note_written`. It ran twice in each round, and differed
+from itself by more than from this one. The margins are still about 3%, so it is the profile that puts the cost under that.
 
 About 1% of the night's transactions were retried, which is one settle in ten. A hold that another had deleted between the snapshot and the lock gave 40001, and since erases do not count for
 `SKIP LOCKED`, no stale read called for another attempt. Such a row is now skipped. That was not timed again.
@@ -101,6 +104,8 @@ All three were in what lets a lock stand in for a read, which the first model di
 - [A row that was reached through an index and a lock was not recorded](bugs/locked-row-was-not-recorded.md). The one handle is not the only way to a row's bytes.
 - A schema change that failed behind a savepoint, before there was a snapshot, was no read of the catalog. The generated schedules found that.
 
+I also took a rollback to a savepoint for a whole undo, but [it leaves `currval()` alone](bugs/second-attempt-saw-the-firsts-values.md).
+
 Needless conflicts came from reading ahead. A packed leaf came whole as columns under `LIMIT 2`, and the side tree's scan runs 256 entries ahead. The planner's samples would have conflicted with everything.
 
 ## Each protection removed once
@@ -123,11 +128,12 @@ One build had a switch for each line. The figures are how many of the 17 themes 
 | The scan of `SKIP LOCKED` | 0 | Passes. `serializable.case` fails |
 | The check under the mutex | 0 | Passes. `tests/txn/serializable_test.cpp` fails |
 
+[Under the history checker's faults](protections-removed.md#each-kind-of-read-left-unrecorded), each kind of read was left out again.
+
 ## Not done
 
 - A transaction's first statement could start again across a schema change that it waited for. It gets 40001.
 - A full scan conflicts with any change to its table. Testing the changed rows against the scan's condition would spare most of those, but needs their values as well as their keys.
 - A deferrable key that was taken twice for a while conflicts with the transaction that frees it.
 - The interactive night is at 0.85 to 0.91, and no one function stands out in its profile. The ledger was not timed beyond memory.
-- The protections were not removed under the history checker's faults, but only under the generated schedules.
 - Nothing counts retries or conflicts for an operator.

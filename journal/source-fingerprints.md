@@ -99,6 +99,9 @@ That alone missed the rows that arrived between the two sides' migrations, which
 A Baton publisher at version 5 has neither markers nor stamps, so a change that is made and undone between two looks leaves the same catalog as none.
 A generator of such histories, written by another model, found four of those in that mode.
 
+0.5.0 forces that. Its streams and its catalog's views are the same in both pasts, and one of its nodes may be the one that is asked until the version is raised.
+A node of this release could show a shape's revision there. But that rises with any index, grant or `TRUNCATE`, and does not say which, so every ordinary migration would stop its table.
+
 ## Wrong guesses
 
 - That `cmin` lasts. Replay sets it to 0, so after a crash of PostgreSQL every partition looked attached anew, in 3 of 40 generated migrations. It now counts only while `pg_stat_bgwriter.stats_reset` stays.

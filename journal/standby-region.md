@@ -73,15 +73,48 @@ Both regions and the clients share 32 AMD EPYC cores and one disk, with 70 ms be
 Lag cannot be under the 35 ms of one crossing. **The cost in p99 is missed:** 9 to 19%. The rate is 2 to 8% lower, which is within the spread of the runs alone.
 The standby's three nodes replay and sync on the primary's cores and disk here, so they may be the cause. That is a guess: it takes a run with each region on its own machines. No larger size was timed.
 
+### The primary's CPU
+
+To test that guess, the primary's threads were counted under the same script, on three shared cores at 3,000 commits a second. The standby has three there: its sender, the reader of its reports, and the watch on its etcd.
+
+| ms of CPU a second, in three runs | A parcel every 5 ms | Every 20 ms |
+|---|---|---|
+| The sender | 19.9, 16.1, 19.7 | 7.8, 7.1, 7.8 |
+| All three | 23.4, 18.7, 22.5 | 11.0, 10.1, 10.9 |
+| The whole primary | 674, 594, 660 | 582, 588, 747 |
+| Their share | 3.1 to 3.5% | 1.5 to 1.9% |
+
+Most of that is for each send, not for each byte, so the share should be less at a higher rate. No commit waits for those threads. That supports the guess, and does not prove it.
+A standby now gets a parcel every 20 ms, which adds up to 15 ms to its lag. **The table above is from before that, and was not timed again.** On these crowded cores the lag's p99 was 170 to 258 ms before, and 176 to 239 ms after.
+
 ## Found by a tester
 
 With real clusters: [two forced promotions repeated sequence values](bugs/second-forced-promotion-repeats-sequences.md), and there was
 [no way back after the old region lost its etcd](bugs/no-way-back-after-a-lost-etcd.md). The simulation has neither sequences nor a record that is made again in a region.
 
+A later tester found that [an operator's excuse](bugs/reopening-outlasted-the-next-lease.md) and [a lease](bugs/lease-outlived-its-standby.md) each outlived what they were given for. Neither the model nor the simulation had `baton reopen` or a change of standby.
+
+Three smaller models came after their fixes: `rebuilt_region.pml`, `forced_margins.pml` and `standby_copies.pml`. Two fixes have none, since a model would only repeat their one condition: which of two addresses to read, and when a forced promotion ends.
+
 ## A region that has lost everything
 
 With empty disks, an empty etcd and its first settings, a region that hears from nobody has just what it had at its first start, when it had to open. No program can tell those pasts apart.
-So the region in charge [objects in that etcd](bugs/a-rebuilt-region-wrote.md) if it can reach it, and the manual says to rebuild as a standby.
+So its partner [objects in that etcd](bugs/a-rebuilt-region-wrote.md), or makes it a standby if it comes too late.
+
+## Two regions that are both forced
+
+After an interrupted switch both are standbys with one log. Forced without hearing of each other, they skip the same margin: the winner's `serial` went on from 134,220,566, and the loser's from 134,221,428.
+That is a [known issue](../docs/known-issues.md#a-standby-region), and a program can fix it.
+
+Their turns differ by one, and the higher wins. That is always the one which offered the turn last, or gave it back. So a region can count the offers since either led, and first skip the longest margin that many times.
+Epochs skip by the same count. It costs an eighth of an `int` and 3 × 10^14 of a `bigint` for each offer, if the loser is forced within ten years. A Spin model of that rule held, and failed with no count or with a count of at most one.
+
+| Where the count is kept | |
+|---|---|
+| **Two new fields of the record:** the offers, which `handed_over` sets to 1 and `given_back` raises, and their sum in `Forcing`, which a later loss inherits. The skip's log record has it too | The one to build. It is a new stored form, and came too late for this release |
+| In `partners_epoch`, and in a time of the loss that is a thousand years earlier for each offer | Built, and passed the test with one, two and three offers. Taken out, since it is a new form too, and a hidden one |
+| Nowhere: odd values for one region and even for the other, or a half of the range each | The winner would have to keep to that for good, or reach the loser's values later |
+| Nowhere: one loss that lasts for ever, if the turn was offered | It fails when the turn was given back, and leaves an `int` no room to grow with time, so a further loss would repeat it |
 
 ## Not built
 

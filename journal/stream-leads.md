@@ -12,6 +12,17 @@ Each was tried or read by a model. Those that were fixed are in [bugs](bugs/READ
 | Backups show subscriptions' passwords | Not reproduced: the folder and its files are for their owner alone | |
 | `REPLICATION` reads every published change, foreign keys are not checked, and `password_required` is ignored | Only read | PostgreSQL does the same, the last for a superuser's subscription, which all are here |
 
+## A table that is empty until its new copy
+
+`copy_again` empties the table in its own transaction, so a copy that then fails on a row leaves it empty, with the subscription stopped. The publisher has the rows. These were only reasoned through.
+
+| Option | |
+|---|---|
+| **Empty it in the copy's transaction** | The one to build. It needs a stored mark, since a table that awaits its first copy must keep its rows, and looks the same. Such a table could not be split among connections, and would need room twice. In a two-way pair, writers would have to wait from the snapshot on |
+| Try the copy first, and roll it back | Needs no mark. But the statement would take as long as a copy on one connection, and the publisher can still fail afterwards |
+
+`ENABLE ALWAYS` triggers fire in that copy as in the first, and as they do in PostgreSQL's.
+
 ## Draining a publication that is given up
 
 This was built for three losses of moved tables, which were later [fixed another way](changing-publications.md), and passed 139 end-to-end tests. But the net for followers, with a new step that moves tables,

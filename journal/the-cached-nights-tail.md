@@ -42,7 +42,7 @@ On separate machines replicas have their own cores already, so this explains not
 
 The first two are the benchmark's own, and gain the server nothing. Comparisons with older commits must use the same driver.
 
-With that driver 0.3.0 meets the p99 too, and misses only the lag ([figures](../docs/performance.md#with-the-data-in-memory)). The new
+With that driver 0.3.0 meets the p99 too, and misses only the lag ([figures](figures-of-earlier-releases.md#the-cached-night-on-030-and-040)). The new
 code makes about a fifth fewer reports, probably because the voters' spare cores now serve no queries.
 
 Two more showed at 60,000 a second. The hottest account's queue still formed, and stayed ([hot locks](hot-locks.md)). And 14 syncs a

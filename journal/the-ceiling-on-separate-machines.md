@@ -1,6 +1,6 @@
 # What stops writes on page servers, on separate machines
 
-**The primary's packets, and its workers' wait for a core. With both eased the night at 100 GB held 40,000 a second in two runs of three, and missed its p99 in all.**
+**The primary's packets, and its workers' wait for a core. With both eased the night at 100 GB holds 40,000 a second, and misses its p99. [The last runs](#fourth-question) say why.**
 
 ## First question
 
@@ -99,3 +99,110 @@ From the ten minutes' run and its load. The machines' figures are of that half m
 | The dump | 182 s, since it is held to 550 MB/s | Three passes in 600 s | Not kept on separate machines | Among the replicas' | Loans | |
 
 Not tried: losing a page server and the primary during the night, and more than one machine for the writers.
+
+## Fourth question
+
+The third answer left three things open. Is the newer code slower than the first answer's? Which rate can the probe hold within 25 ms, and does the night hold 85% of that? And whose are the bad minutes?
+Only the same machines can say, so it takes the 22 again, each watched throughout. Fourteen of them then run ten times the memory.
+
+Ten times the memory in fact ran on fourteen other machines, at the same time, and so did [a terabyte](three-terabytes.md#second-question) and [1,000 replicas](a-thousand-replicas.md#with-enough-lenders). Some may have shared hosts.
+All were virtual AMD EPYCs.
+
+### The hosts
+
+They were busier than before. A machine whose cores all spin loses nothing, but one that sleeps and wakes loses 0.1 to 4 of its 8, and which machine that is changes within minutes.
+So what counts as stolen seems to be a halted core's wait for its host. A thread that sleeps 0.3 ms woke 0.2 to 3 ms late at p99 on most machines, and 13 on one page server.
+
+| Tried | Result | Verdict |
+|---|---|---|
+| A spinner of the lowest priority on every core, so that none halts | The probe made 17,000 a second with one on each machine, and 2,000 with them on the primary and writers alone at a lower weight. We do not know why | No |
+| pgbench on three cores of eight, so that they halt less | Its machine lost 0.1 to 0.7 cores, where five or six cores lost 0.3 to 4. Those were other minutes, and partly other machines | Kept |
+| Choosing machines: the primary and writers are the quietest two of twelve, and that page server was replaced | Its 16 shards were rebuilt in 4 minutes. The quietest machine of all lost 2 to 4 cores five minutes later | Done, and of little use |
+
+| The probe's p99 in ms, in runs of 15 or 20 s without their first two | 20,000 | 30,000 | 40,000 | 47,000 |
+|---|---|---|---|---|
+| With eight lenders, on the night's machines | 45 | 33 | 251 | Not run |
+| The same, with the writers on another machine or before that replacement | 65 and 1,374 | 179 to 1,047 | 680 to 4,418 | 1,626 |
+| With no loans, on the machines of ten times the memory | | 22 | 15 | 24 |
+
+**With lenders, the probe held no rate within 25 ms.** So there is no 85% to hold. We ran the night at 25,500, which is 85% of the rate at which it came nearest. Without loans it held 47,000, so ten times the memory has no such excuse.
+
+### The older build
+
+The first answer's build was `59553128`, and the newer is `be1079f4`. Every node was killed and started with one and then the other, on the same data, for an unthrottled night.
+The figures are of 8 s, soon after the writers began and from cold caches. Those runs were cut off before their checks.
+
+| | `59553128` | `be1079f4` |
+|---|---|---|
+| Commits a second | 44,900, 40,000, 33,600 | 43,000, 35,200, 40,900 |
+| Cores that the host took | 0.1, 0.1, 0.8 | 0.2, 0.4, 0.2 |
+| The workers' CPU for each, µs | 81, 88, 98 | 86, 97, 86 |
+
+The means are 39,500 and 39,700, and each run is about where its host puts it in the next table. **So no regression shows,** though one of under a tenth could hide here.
+The third answer's seconds of backlog came back without any change of code, whenever the hosts were busy.
+
+### What was Baton's
+
+In the first four minutes of the first night the primary was saturated, and its rate followed its host:
+
+| Cores that the host took, in spans of 5 s | Under 0.15 | To 0.45 | To 0.85 | More |
+|---|---|---|---|---|
+| Spans | 16 | 15 | 9 | 6 |
+| Commits a second | 46,000 | 39,900 | 35,700 | 32,200 |
+| The workers' CPU for each, µs | 80 | 93 | 98 | 105 |
+
+So it had too little in hand. Yet 1.8 cores were idle, while the five workers waited 0.9 s of each second for theirs. The kernel wakes a thread on its waker's core, and a pinned worker cannot leave.
+We moved the other threads by hand every 4 to 6 s of two unthrottled nights.
+
+| The other threads run | Commits a second, first night | Second | The workers lack a core, s of each |
+|---|---|---|---|
+| Anywhere | 52,100 (46,800 to 56,100) | 47,900 (40,300 to 54,100) | 0.9 to 1.0 |
+| Anywhere, but those of the log and the loans on the three cores with no worker | | 53,300 (48,900 to 58,200) | 0.8 |
+| **All on those three** | 54,400 (40,100 to 60,800) | 57,200 (55,500 to 60,200) | 0.5 to 0.6 |
+
+That is 11% over both nights, and the lowest figure of the last row is from a span that lost 1.3 cores. The rest of the wait is for the tunnel's threads, which are not ours.
+`pin_workers` now does this by itself. A node that restarts itself first takes all its cores back, or the new process would have only those three.
+
+### The nights
+
+Each ran once, for ten minutes, with pgbench on three cores. Those with a star checked payments and sampled reports, but not the books or the dump's rows. Every answer that was checked was right.
+The other threads were moved by hand, except in the last run, which had the change itself and lasted five minutes. In the second, only those of the log and loans were moved.
+The first three had `be1079f4`.
+
+| Night | Threads moved | Commits a second | p99 by minute, ms | Reports a second; p99 | Lag, p99 | Dump, MB/s | Cores taken from the primary; writers |
+|---|---|---|---|---|---|---|---|
+| 100 GB | No | 39,995 | **3,013, 8,971, 8,361, 6,084, 66, 909, 1,077, 253, 114, 57** | 76,421; 104 ms | **62 ms** | 550 | 0.3; 0.3 |
+| 100 GB\* | Some | 25,495 of 25,500 | **44, 41, 33, 30, 36, 34, 37, 113, 34, 33** | 78,799; 94 ms | **62 ms** | 572 | 0.3; 0.3 |
+| 100 GB\* | Yes | 39,984 | **1,033, 47, 80, 72, 49, 64, 54, 55, 43, 80** | 69,138; 104 ms | **73 ms** | 573 | 0.2; 0.2 |
+| Ten times, with TLS | No | 39,986 | **1,387, 2,739, 10,062, 1,436, 128, 1,017, 400, 483, 791, 75** | 56,850; 171 ms | **70 ms** | 550 | 0.1; 0.7 |
+| The same\* | Yes | 39,980 | **162, 47, 76, 159, 76, 348, 252, 108, 616, 314** | 41,852; 204 ms | **476 ms** | 576 | 0.1; 0.7 |
+| The same\*, just after a restart | Yes | 25,500 of 25,500 | **1,024, 46, 26, 27, 28** | 39,398; 193 ms | 41 ms | 577 | 0.3; 1.0 |
+
+The third is not better by the move alone. Its primary had warmer caches, and borrowed 0.36 pages for a transaction where the first had 0.66. It also had 24 threads of pgbench, and not 16. A first trial of 70 s from cold caches made 37,297 a second.
+
+The bad minutes:
+
+- At 100 GB with the threads moved, there was one. For 20 s the host took 1.1 to 1.5 of the primary's cores.
+- At ten times, the second to fourth minutes of the first run were the writers'. Their host took 2.4 to 4.3 cores, the primary got 25,000 requests a second, and half of it was idle.
+- Its later minutes were Baton's. The primary's reads grew from 60 to 260 MB/s as its queues filled and took their share of the cache, and then merging began. It was left with under two idle cores, so the loss of half a core made a backlog.
+- In the second run, nearly all spans over 300 ms came as the writers lost 1.3 to 2.9 cores. Some of 100 to 300 came with quiet hosts, and we did not find their cause. In its first minute p99 was 17 to 28 ms.
+- That run's worst replica was the one that lost most cores. Its disk fell from 600 MB/s to 160 at those times. Replay did not wait for its reads on average, so the lag may be the probe's own read in the reports' queue. That was not traced.
+
+Lag misses at 100 GB at either rate. The replicas' machines are full of reports, and the worst lost up to 2.3 of their 4 cores.
+
+### Where the time goes
+
+From the third and fifth nights, and the load.
+
+| Phase | The limit | Took | Half / 90% / the last | Computing + kernel, cores | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|
+| Loading `transfers` | 65 s, through a link of 450 MB/s | 147 s | Parts: 76 / 134 / 147 s | Primary 2.7 + 1.6 of 8 | Its sessions, for their client. That sent 250 MB/s | They began last |
+| Its index, before [the last changes](bulk-loads.md#every-core-to-the-end) | 37 s | 71 s | | 2.9 + 1.4 | Of five fibers, 1.2 for temporary files and 0.7 for loans | One range was longer |
+| Loading `accounts` | 160 s | 365 s | Parts: 216 / 344 / 365 s | Not kept | The client, and at times the page servers' replay | They began last |
+| A payment at 100 GB | 5.4 ms. The probe's median was 13 to 15 | 8.6 ms in the server, and a median of 12.4 at the client | | Primary 3.4 + 2.3 | The log 5.9 ms and loans 1.9, both with the wait for a worker afterwards. All waits for a worker 3.3, and admission 0.6 | The hosts |
+| Reports | The replicas' 48 cores | Typical 25 ms | Replicas' busy cores: 3.2 / 3.2 / 3.3. p99: 104 ms for all, 128 on the worst | 1.9 + 1.2 of 4 | Not kept | No replica stood out |
+| Page servers | | | Busy cores: 1.6 / 1.8 / 1.8 | 0.8 + 0.9 of 4, sending 125 to 151 MB/s | | Three lost 0.5 to 0.7 cores |
+| A payment at ten times | 4.5 ms. The probe's median was 5 | 7.2 ms in the server, and a median of 11.7 at the client | | Primary 3.7 + 2.0 | The log 5.0 ms and the disk 1.3, likewise. Workers 4.0, and admission 0.8 | The writers' host, and a nearly full primary |
+| Its reports | The replicas' disks and cores | Typical 38 ms | Replicas' reads: 520 / 608 / 645 MB/s. p99: 204 ms for all, 435 on the worst | 2.3 + 1.2 | On the worst, nearly every session for the disk | Its host |
+
+Not tried: losing a page server and the primary during the night, and the writers on the primary's machine again.

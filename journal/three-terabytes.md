@@ -39,3 +39,30 @@ The restart had only the queues of 90 s of payments, and not the full ones that 
 | A drop frees each page by itself, on one thread | Each gets a frame on the primary | Open |
 
 The 17 minutes were thus 3 with too many copies, 6 under payments and 7 with the payers paused.
+
+## Second question
+
+Five steps were cut short. Do they end, with right answers, within `memory` and at the rates that they began with? And how long is a restart with full queues?
+A third of the size lets each finish within an hour. It takes eight page servers and three voters.
+
+**They all end, and every answer was right. The restart with full queues was not run,** since payments would have needed hours to fill them.
+
+`--gigabytes 1400` made 1.08 billion rows in 96 million pages, on machines like the first. Their hosts were busy, and took up to 2 of the primary's cores. Each step ran once.
+Page servers took at most 11.7 GiB of their 12, and voters 7.8 of their 8.
+
+| Phase | The limit | Took | Half / 90% / the last | Computing + kernel on the primary, cores | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|
+| Load, with 195 GB of log, into 107 GB of files | Not worked out | 881 s | Parts: 439 / 807 / 881 s | Not kept | Page servers slowed their replay to their checkpoints, on disks that were three quarters full | They began last |
+| Index, before | 100 s: 44 GB of excerpts through a link of 450 MB/s | 307 s | | 0.9 + 1.3 of 8 | Six of its seven fibers, for loans of 4 ms | Its seven ranges were uneven |
+| Index, with [many ranges and the next parent asked for ahead](bulk-loads.md#every-core-to-the-end) | The same | 166 s | | Not watched | | |
+| A replica's sum, under 2,000 payments a second and beside the backup | The same | 278 s | | Not watched | | |
+| Backup, of 5.8 GB, beside that sum | 110 s: a sector for each page through that link | 184 s | | Not watched | | |
+| Check, before, of all three voters at once | 120 s for one, likewise | Stopped after two minutes, at 12,000 to 47,000 pages a second on each | | 1.0 + 1.9 | All seven fibers, for 64 leaves at a time | |
+| Check of the primary alone, with the next 64 asked for ahead | The same | 563 s, or 171,000 pages a second | | Not watched | | |
+| Drop | About 200 s, at 2 µs to clear a frame on one thread | It answered in 0.15 s, and nine tenths of the room were back in 309 | | Not watched | | |
+| Kill and restart all, with nearly empty queues | | Commits stopped for 9.5 s | | | | |
+
+- The check's gain is not shown by itself: the first shared its page servers with two other checks, the sum and the backup.
+- The drop was no longer a matter of speed alone. It [held up all other cleanup](bugs/a-large-drop-stopped-cleanup.md). It now frees about 300,000 pages a second, where the first run had 200,000 to 250,000 on other machines.
+  More threads were not tried. A full copy replays the drop on one thread at the same cost, so it would only fall behind. The way on is a record that frees a run of pages with no frames, which is a new format.
+- A first restart stopped commits for 127 s, and that was our script's doing. It started seven page servers before their old processes had given up their ports. When they came back, no shard was copied.

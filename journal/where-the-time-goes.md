@@ -169,3 +169,44 @@ The third run's start is not explained by it: the backlog grew to 1.2 s with 0.1
 
 Reports still fall from run to run, by 28% over 14 million transactions, and a fourth run would probably have missed. The page servers' CPU and disk reads rise meanwhile.
 The last replicas were presumably the two voters again. The primary uses 5.9 cores, against 6.1 before the batches were spaced.
+
+## Three runs that held
+
+`551fae85`, which adds [the evictor's breaks and a fourth core for the writers](the-tail-of-the-night-on-disk.md), cheaper reports, a quicker index build, and page servers that reload their hot pages after every start.
+Three runs of 180 s with 34 GB, on the same data, with every node started again before each, on an EPYC. The third had every check, and every answer was right.
+The others checked payments and sampled reports. **Each held every floor.** This host was also far quieter than the last, so the table does not say what each change gained.
+
+| Phase | Took | The limit | Half / 90% / the last | Cores: primary, replicas, page servers | Idle |
+|---|---|---|---|---|---|
+| Loading `transfers` | 77 s | 170 s for both tables | Parts: 40 / 68 / 76 s | 6.8, 2.2, 2.9 | 12.9 |
+| Its index | 62 s | 25 s | One statement | 5.2, 0.8, 1.8 | 23.8 |
+| Loading `accounts` | 195 s | | Parts: 100 / 181 / 195 s | 6.2, 2.1, 3.5 | 14.2 |
+
+| | Floor, or limit | First | Second | Third |
+|---|---|---|---|---|
+| Cores that the host took; in its worst 10 s | | 0.0; 0.0 | 0.1; 0.3 | 0.0; 0.3 |
+| Commits a second | 99% of 40,000 | 39,997 | 39,989 | 39,970 |
+| Typical, ms | About 1.2 at best | 3.6 | 3.9 | 3.7 |
+| The slowest 1% by minute, without the first 2 s | 25 | 8.6, 12.6, 13.8 | 12.6, 16.1, 21.3 | 13.5, 15.8, 15.5 |
+| In windows of 10 s, after the first | | 7 to 20 | 8 to 39 | 8 to 24 |
+| In the first, second and third second | | 376, 292, 9 | 371, 316, 8 | 363, 312, 8 |
+| The longest stall | | 217 | 219 | 238 |
+| Reports a second; their slowest 1%, ms | 20,000; 500 | 39,601; 127 | 28,272; 169 | 29,133; 165 |
+| Replicas' mean reports, half / 90% / last, ms | | 46 / 61 / 76 | 62 / 107 / 111 | 64 / 96 / 97 |
+| Lag, slowest 1%, ms | 50 | 16 | 16 | 16 |
+| Dump, MB/s | 500 | 640, too high | 570, too high | 550 |
+| Its workers, half / 90% / last, s | 182 | | | 182 / 182 / 183 |
+| The disk's load | 0.6 | 0.16 | 0.16 | 0.17 |
+| Primary: computing + kernel, of 8 cores | | 4.4 + 1.5 | 4.6 + 1.5 | 4.4 + 1.5 |
+| Waiting for a worker, the log, a lookup's loan | | 42, 72, 50 | 61, 80, 53 | 50, 76, 52 |
+| Replicas, of 12 | | 9.7 + 2.2 | 9.8 + 2.2 | 9.8 + 2.2 |
+| Waiting for admission, a worker, a lookup's loan | | 723, 870, 1,122 | 800, 901, 1,382 | 775, 888, 1,805 |
+| Page servers, of 5 | | 2.4 + 1.0 | 2.7 + 1.1 | 3.0 + 1.1 |
+| Writers, of 4 | | 1.4 + 1.1 | 1.4 + 1.2 | 1.4 + 1.2 |
+
+The first two dumps were counted at their sockets, with the protocol's bytes and a few unthrottled seconds after the night.
+
+The start's backlog was gone by the third second every time. The last section's slow start was probably page servers that ignored their list of hot pages when they began with queued changes, which has been mended.
+
+The tail is lowest in each run's first half minute, at 7 to 12 ms, and then rises. We guess that the primary's pool is full by then, and that eviction still costs some of it. That was not traced.
+The primary's CPU is as it was, at 146 to 151 µs a payment, so a host that takes two or three cores would probably still make it miss. The page servers' CPU still rises from run to run.

@@ -5,8 +5,9 @@
  * election.pml stands for the rest: a new record fences a primary that has not handed over itself.
  *
  * The promises: without --force, two regions never write, and one that opens has every saved
- * commit. With it, two never write if there is a lease. Without that, the one with the lower turn
- * stops once it hears of the other, and does not reopen after an outage until it has.
+ * commit. With it, two never write if there is a lease, unless an operator has reopened one that
+ * has had no lease since. Without a lease, the one with the lower turn stops once it hears of the
+ * other, and does not reopen after an outage until it has.
  *
  * BROKEN_SAVES_WHILE_HANDING_OVER: the primary counts its voters until etcd has answered.
  * BROKEN_RESUMES_AFTER_SENDING: it calls the switch off although its swap may still land.
@@ -17,6 +18,7 @@
  * BROKEN_WAITS_BEFORE_SWAP: a forced promotion waits the lease out, and then stops renewing it.
  * BROKEN_LEASE_FROM_ANSWER: a lease starts when the answer comes, not when the question left.
  * BROKEN_REOPENS_UNHEARD: a region opens after an outage without a look at the other.
+ * BROKEN_KEEPS_EXCUSE: an operator's leave to go on without the lease outlasts the next lease.
  */
 mtype = {IN_CHARGE, STANDBY, FORCED};
 #define MOST_TURNS 4
@@ -32,8 +34,10 @@ bool saves[2];  /* That counts its voters. */
 bool sent[2];   /* Its swap to STANDBY is on its way. */
 byte offered[2];
 bool leased[2], cleared[2], needs_lease[2], waited[2], asked_lately[2];
+bool excused[2], may_excuse = true;
+bool is_unfenced; /* What the operator has been told. */
 
-#define writes(r) (open[r] && saves[r] && (leased[r] || !needs_lease[r]))
+#define writes(r) (open[r] && saves[r] && (leased[r] || !needs_lease[r] || excused[r]))
 
 inline stop(r) { open[r] = false; saves[r] = false; sent[r] = false }
 inline become(r, new_part, new_turn) { part[r] = new_part; turn[r] = new_turn; stop(r) }
@@ -45,7 +49,7 @@ inline pass_time() {
 proctype region(bit r) {
   do
   :: d_step { writes(r) && commits < MOST_COMMITS ->
-       assert(!writes(1 - r) || (was_forced && !has_lease));
+       assert(!writes(1 - r) || (was_forced && (!has_lease || is_unfenced)));
        held[r]++; commits++ }
   :: d_step { part[r] == STANDBY && open[1 - r] && turn[r] == turn[1 - r] -> held[r] = held[1 - r] }
   :: d_step { open[r] -> stop(r) }
@@ -72,6 +76,9 @@ proctype region(bit r) {
 #endif
   :: d_step { sent[r] -> handed[r] = offered[r]; become(r, STANDBY, turn[r] + 1) }
   :: d_step { pass_time() }
+  /* `baton reopen`, once. */
+  :: d_step { r == 0 && may_excuse && has_lease && open[r] && !leased[r] && !was_forced ->
+       may_excuse = false; excused[r] = true; is_unfenced = true; asked_lately[r] = false }
   od
 }
 
@@ -89,7 +96,11 @@ proctype reader(bit r) {
 #ifndef BROKEN_LEASE_FROM_ANSWER
           asked_lately[r] &&
 #endif
-          seen_part == STANDBY && seen_turn <= turn[r] -> leased[r] = true; cleared[r] = true
+          seen_part == STANDBY && seen_turn <= turn[r] -> leased[r] = true; cleared[r] = true;
+#ifndef BROKEN_KEEPS_EXCUSE
+          excused[r] = false;
+#endif
+          is_unfenced = is_unfenced && r != 0
        :: seen_part != STANDBY && seen_turn > turn[r] -> become(r, STANDBY, seen_turn)
        :: own_turn == turn[r] && own_part == part[r] && part[r] == STANDBY && seen_part == STANDBY ->
           if

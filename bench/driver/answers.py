@@ -59,16 +59,15 @@ def check_structure(cluster: Cluster, program: Path) -> Answer:
 
 
 def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log,
-                           purged: int = 0, above: int | None = None, in_doubt: int = 0) -> Answer:
-    """So many more transactions may have committed with no reply."""
-    transfers = before.transfers + committed.count(PAY) - purged
+                           purged: int = 0, above: int | None = None, unheard: int = 0,
+                           holds_in_doubt: int = 0) -> Answer:
+    """Exactly `unheard` more payments committed with no reply, and some holds or settles may have.
+    """
+    transfers = before.transfers + committed.count(PAY) + unheard - purged
     holds = before.holds + committed.count(HOLD) - committed.count(SETTLE)
     with ThreadPoolExecutor(len(cluster.nodes)) as pool:
         counts = list(pool.map(lambda node: count_rows(cluster, node, above), cluster.nodes))
-    unheard = counts[0].transfers - transfers, counts[0].holds - holds
-    if 0 <= unheard[0] <= in_doubt:
-        transfers = counts[0].transfers
-    if abs(unheard[1]) <= in_doubt:
+    if abs(counts[0].holds - holds) <= holds_in_doubt:
         holds = counts[0].holds
     problems = []
     for node, found in zip(cluster.nodes, counts):
@@ -78,7 +77,7 @@ def check_acknowledgements(cluster: Cluster, before: RowCounts, committed: Log,
         if found.holds != holds and min(before.holds, holds) > NEARLY_EMPTY_QUEUE:
             problems.append(f"{node} has {found.holds} holds, not {holds}")
     return Answer(f"{committed.count(PAY):,} acknowledged payments "
-                  + (f"and {unheard[0]} whose replies were lost " if in_doubt else "")
+                  + (f"and {unheard} whose replies were lost " if unheard else "")
                   + "equal the new transfers, and the queue adds up, on every node", problems)
 
 

@@ -56,7 +56,8 @@ class BatonUp:
     def wait_for_warm_caches(self) -> None:
         """A page server reads its pages into memory after a start."""
         before = None
-        while before != (now := [node["counters"].get("pages_warmed") for node in self.status()]):
+        while before != (now := [node.get("warming") or node["counters"].get("pages_warmed")
+                                 for node in self.status()]) or any(each is True for each in now):
             before = now
             time.sleep(1)
 

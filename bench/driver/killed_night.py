@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 import psycopg
 
-from . import answers, data, figures, summary
+from . import answers, data, figures, numbered_payments, summary
 from .books import snapshot_of
 from .cluster import Cluster, Node
 from .night import SETTLING_SECONDS, Night, Outcome
@@ -66,6 +66,7 @@ class KilledNight(Night):
         self.first_settings = settings_of(cluster.primary)
         self.restarted = contextlib.ExitStack()
         self.killed_at = 0.0
+        self.last_earlier_id = cluster.ask(cluster.primary, "SELECT max(id) FROM transfers")
 
     def run(self) -> Outcome:
         with self.restarted:
@@ -125,8 +126,9 @@ class KilledNight(Night):
         return False
 
     def write_until_killed(self) -> None:
-        with (pgbench(self.cluster, self.first_primary, self.logs / "first-half",
-                      writer_arguments(self.options, self.rate),
+        arguments = numbered_payments.numbering(writer_arguments(self.options, self.rate),
+                                                self.options.clients, self.logs)
+        with (pgbench(self.cluster, self.first_primary, self.logs / "first-half", arguments,
                       self.options.writer_cores) as self.writers,
               contextlib.ExitStack() as exporting):
             halfway = time.time() + self.options.seconds / 2
@@ -165,8 +167,11 @@ class KilledNight(Night):
         super().finish_lag(start - figures.START_UP_SECONDS)
         self.cluster = replace(self.cluster, replicas=[*self.voters, *self.cluster.replicas])
 
+    def earlier_logs(self) -> list[Path]:
+        return sorted(self.logs.glob("first-half.[0-9]*"))
+
     def with_earlier_writes(self, log: Log) -> Log:
-        return joined([read_logs(sorted(self.logs.glob("first-half.[0-9]*"))), log])
+        return joined([read_logs(self.earlier_logs()), log])
 
     def measured_writes(self, log: Log) -> figures.Writes:
         done = log.succeeded()
@@ -182,6 +187,14 @@ class KilledNight(Night):
             int(done.end.max() / figures.MICRO - unsettled), self.options.window)
 
     def check_writes(self, rows_before: data.RowCounts, committed: Log) -> answers.Answer:
-        """Each writer may have had a commit under way, whose reply was lost."""
+        """Each writer may have had a commit under way, whose reply was lost. Holds are deleted
+        again, so they can only be counted, and may be off by one for each writer."""
+        clients = self.options.clients
+        unheard, problems = numbered_payments.check_invoices(
+            self.cluster, numbered_payments.numbered_rows(self.last_earlier_id),
+            *numbered_payments.acknowledged_and_in_doubt(self.earlier_logs(), clients))
+        self.outcome.answers.append(answers.Answer(
+            "each payment that was acknowledged before the kill is stored once", problems))
         return answers.check_acknowledgements(self.cluster, rows_before, committed,
-                                              above=self.uncounted, in_doubt=self.options.clients)
+                                              above=self.uncounted, unheard=unheard,
+                                              holds_in_doubt=clients - unheard)

@@ -123,7 +123,8 @@ def split_client_cores(options: Options) -> tuple[list[int], list[int]]:
     cores = options.client_cores
     if len(cores) < 6 or not (options.clients and options.sessions) or options.spread:
         return cores, cores
-    return cores[:len(cores) // 2], cores[len(cores) // 2:]
+    writers = (len(cores) + 1) // 2
+    return cores[:writers], cores[writers:]
 
 
 def add_server_options(parser: argparse.ArgumentParser) -> None:

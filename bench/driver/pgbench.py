@@ -48,15 +48,19 @@ def joined(logs: list[Log]) -> Log:
     return Log(*(np.hstack([getattr(log, part.name) for log in logs]) for part in fields(Log)))
 
 
-def read_logs(files: list[Path]) -> Log:
+def read_columns(files: list[Path], columns: tuple[int, ...]) -> Integers:
     """Each line is: client, number, latency or "failed", script, end seconds, end microseconds."""
-    tables = [np.empty((0, 4), np.int64)]
+    tables = [np.empty((0, len(columns)), np.int64)]
     for file in files:
         with file.open("rb") as lines:
             while chunk := lines.read(CHUNK_BYTES) + lines.readline():
                 tables.append(np.loadtxt(io.BytesIO(chunk.replace(b"failed", b"-1")), np.int64,
-                                         usecols=(2, 3, 4, 5), ndmin=2))
-    latency, script, seconds, microseconds = np.concatenate(tables).T
+                                         usecols=columns, ndmin=2))
+    return np.concatenate(tables).T
+
+
+def read_logs(files: list[Path]) -> Log:
+    latency, script, seconds, microseconds = read_columns(files, (2, 3, 4, 5))
     return Log(latency, script, seconds * 1_000_000 + microseconds)
 
 

@@ -57,6 +57,7 @@ def started(command: Command, **options: Any) -> Iterator["subprocess.Popen[str]
             yield process
         finally:
             process.kill()
+            process.wait()  # After an interrupt, Popen would not.
 
 
 def free_ports(count: int) -> int:

@@ -23,13 +23,14 @@ import psutil
 from driver import data
 from driver.answers import check_every_node
 from driver.baton import BatonUp
-from driver.cluster import USE_NO_OTHER_NODE, Node
+from driver.cluster import Node
+from driver.numbered_payments import check_invoices
 from driver.pgbench import Log, pgbench, read_logs, report_arguments
 from driver.processes import RunError, format_cores, on_cores, run, started
 from driver.slow_machine import SlowMachine
 
 from .limits import CappedDisks
-from .record import REQUEST, Record
+from .record import COMMITTED, IN_DOUBT, REQUEST, Record
 
 Status = dict[str, Any]
 ZONES = "abcabca"  # Of the voters and the other replicas. The last takes its log from a relay.
@@ -218,20 +219,14 @@ class Lab:
         payers.reports = read_logs(logs).succeeded()
         for each in file, *logs:
             each.unlink()
-        self.check(payers.record, f"FROM transfers WHERE id > {last_id}")
+        self.check(payers.record, f"id > {last_id}")
 
     def check(self, record: Record, new_rows: str) -> None:
         logging.info("checking %s", record)
         self.wait_until_all_serve()
         cluster = self.up.cluster()
         data.wait_for_replicas(cluster)
-        listed = run(cluster.psql(cluster.primary, "-c",
-                                  f"COPY (SELECT substr(memo, 9) {new_rows}) TO STDOUT"),
-                     env=cluster.environment)
-        problems = record.problems(np.array(listed.split(), dtype=np.int64))
-        digest = f"SELECT count(*) || ' ' || sum(substr(memo, 9)::bigint) {new_rows}"
-        if len({run(cluster.psql(node, "-c", USE_NO_OTHER_NODE, "-c", digest),
-                    env=cluster.environment) for node in cluster.nodes}) != 1:
-            problems.append("the nodes have different payments")
+        _, problems = check_invoices(cluster, new_rows, record.payments(COMMITTED),
+                                     record.payments(IN_DOUBT))
         if problems := problems + check_every_node(cluster).problems:
             raise RunError("; ".join(problems))

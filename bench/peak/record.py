@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from driver.numbered_payments import payment_problems
 from numpy.typing import NDArray
 
 REQUEST = np.dtype([("number", "i8"), ("due", "f8"), ("end", "f8"), ("kind", "u4"),
@@ -70,9 +71,4 @@ class Record:
 
     def problems(self, stored: NDArray[Any]) -> list[str]:
         """`stored` has the number of each payment that a node shows."""
-        committed, distinct = self.payments(COMMITTED), np.unique(stored)
-        allowed = np.concatenate([committed, self.payments(IN_DOUBT)])
-        counts = {"stored twice": len(stored) - len(distinct),
-                  "acknowledged and lost": len(np.setdiff1d(committed, distinct, True)),
-                  "stored, but refused or never sent": len(np.setdiff1d(distinct, allowed, True))}
-        return [f"{count} payments were {what}" for what, count in counts.items() if count]
+        return payment_problems(stored, self.payments(COMMITTED), self.payments(IN_DOUBT))

@@ -9,22 +9,22 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 | Subsystem | Pages |
 |---|---:|
-| [Storage and page servers](#storage-and-page-servers) | 70 |
-| [Failover and replicas](#failover-and-replicas) | 73 |
-| [Recovery after a loss](#recovery-after-a-loss) | 53 |
-| [Backups and the archive](#backups-and-the-archive) | 56 |
-| [Dumps and their restores](#dumps-and-their-restores) | 83 |
+| [Storage and page servers](#storage-and-page-servers) | 73 |
+| [Failover and replicas](#failover-and-replicas) | 79 |
+| [Recovery after a loss](#recovery-after-a-loss) | 55 |
+| [Backups and the archive](#backups-and-the-archive) | 57 |
+| [Dumps and their restores](#dumps-and-their-restores) | 84 |
 | [Publications and slots](#publications-and-slots) | 34 |
 | [Subscriptions](#subscriptions) | 74 |
-| [Transactions and locks](#transactions-and-locks) | 65 |
+| [Transactions and locks](#transactions-and-locks) | 68 |
 | [Schema changes and the catalog](#schema-changes-and-the-catalog) | 56 |
 | [Constraints, triggers and writes](#constraints-triggers-and-writes) | 30 |
-| [Queries and types](#queries-and-types) | 82 |
+| [Queries and types](#queries-and-types) | 83 |
 | [Functions and PL/pgSQL](#functions-and-plpgsql) | 45 |
 | [Privileges and logins](#privileges-and-logins) | 50 |
-| [Sessions and memory](#sessions-and-memory) | 85 |
-| [Upgrades](#upgrades) | 44 |
-| [Commands, tests and the manual](#commands-tests-and-the-manual) | 31 |
+| [Sessions and memory](#sessions-and-memory) | 86 |
+| [Upgrades](#upgrades) | 45 |
+| [Commands, tests and the manual](#commands-tests-and-the-manual) | 32 |
 
 ## Storage and page servers
 
@@ -41,6 +41,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [Baton's own data filled a disk for good](own-data-fills-the-disk.md)
 - [No room was kept for a rollback after a crash](inherited-rollback-had-no-room.md)
 - [On a full disk, a slice's journal kept a drop from freeing room](journal-keeps-a-drop-from-freeing-room.md)
+- [A disk that filled just before a checkpoint's commit got no room back](commit-waited-for-a-journals-room.md)
 - [One large write drained the reserve, and still waited](large-write-drained-the-reserve.md)
 - [Shrinking a file on a full disk made it longer, and stopped checkpoints](shrinking-takes-the-checkpoints-last-room.md)
 - [The reserve went to whatever had filled the disk](reserve-was-given-up-at-once.md)
@@ -92,6 +93,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 - [A backup that was taken after a shard copy could not be restored](backup-after-a-shard-copy.md)
 - [A full replica of page servers failed its reads](full-borrower-fails-its-reads.md)
+- [A node that started with queued changes ignored its hot pages](hot-pages-ignored-beside-queues.md)
 - [A page that could not be read for a while was given up if it missed much](long-missed-changes-destroyed-a-page.md)
 - [A restart forgot the pages that a slice had lost](restart-forgets-lost-pages.md)
 - [A second power cut left a log that did not open](second-power-cut-left-a-log-that-did-not-open.md)
@@ -116,6 +118,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 - [A background move gave up beside writers of the wide column](move-gave-up-beside-writers.md)
 - [A background move made `LOCK TABLE ... NOWAIT` fail](move-refused-a-lock.md)
+- [A large drop stopped all other cleanup](a-large-drop-stopped-cleanup.md)
 - [A shard's copy missed the new page of a split](shard-copy-missed-a-splits-page.md)
 - [A shrinking file called sound pages damaged](shrinking-called-a-sound-page-damaged.md)
 
@@ -123,6 +126,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 ### Health was judged or reported by the wrong sign
 
+- [A node's log gave only its first trouble with etcd](log-kept-the-first-reason.md)
 - [A busy primary's hung disk took 20 s to fail over](hung-primary-was-replaced-late.md)
 - [A candidate without the operator's word said nothing](candidate-without-the-word-said-nothing.md)
 - [A cluster that could not fail over was called protected](cluster-was-wrongly-called-protected.md)
@@ -149,6 +153,9 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A replica that replaced its data gave its readers no conflict error](replaced-data-ends-readers-without-a-conflict.md)
 - [A replica's position was behind a commit that it had shown](replay-position-behind-snapshot.md)
 - [The region's lease did not stop fresh reads](lease-and-fresh-reads.md)
+- [After `baton reopen`, a second cut left a leased region writing](reopening-outlasted-the-next-lease.md)
+- [A standby's long lease covered its successor](lease-outlived-its-standby.md)
+- [A function that turned fresh reads on read stale rows](function-turned-fresh-reads-on.md)
 
 ### etcd was trusted to be there and never to go back
 
@@ -166,6 +173,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [Restoring etcd under a running cluster made two primaries](restored-etcd-made-two-primaries.md)
 - [While etcd was down, a voter stayed uncounted and a damaged primary kept stalling](voter-uncounted-while-etcd-was-down.md)
 - [No way back after the old region lost its etcd](no-way-back-after-a-lost-etcd.md)
+- [An old region that had led in a higher epoch did not come back](old-region-of-a-higher-epoch-stayed-out.md)
 - [A rebuilt region took writes beside the promoted one](a-rebuilt-region-wrote.md)
 
 ### A name or an address was taken for a node's identity
@@ -186,6 +194,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A replica in a third zone never got its zone's vote](replica-in-a-third-zone-never-votes.md)
 - [A replica that was away over a switchover had to replace its data](switchover-dropped-an-absent-replicas-log.md)
 - [A standby overwrote all its copies at once](standby-overwrote-every-copy.md)
+- [A standby's borrowing replica never got a place](standbys-borrower-had-no-place.md)
 - [A switchover cancelled a report on a replica that had just come back](switchover-cancels-a-returned-replicas-report.md)
 - [A switchover chose a voter that was stopping, or had just died](switchover-to-a-voter-that-is-going.md)
 - [A switchover to a distant voter was undone](switchover-to-a-distant-voter-is-undone.md)
@@ -223,8 +232,10 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [`recover` ended the replica that had the commits](recover-ends-the-replica-that-has-the-commits.md)
 - [`recover` refused log that it could take](recover-refuses-log-that-it-could-take.md)
 - [`recover` took a slow node for down](recover-takes-a-slow-node-for-down.md)
+- [`baton recover` gave up on a node that was still enrolling](recover-gave-up-on-an-enrolling-node.md)
 - [A copy vouched for its source, and the sound voter gave its data up](copy-vouched-for-its-source.md)
 - [One voter's restart during an outage shut the cluster, and cost every slot](restarted-voter-shuts-the-cluster.md)
+- [Two voters gave up their pages before the third had won](two-voters-gave-up-before-the-election.md)
 - [Two voters that lacked the same log opened without the third](two-voters-lacked-the-same-log.md)
 - [Two voters with the same skipped log outvoted the sound third](two-damaged-voters-outvote-a-sound-one.md)
 
@@ -358,6 +369,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 ### A setup or a state was not provided for
 
+- [While a standby's node archived, no backup was taken](standby-that-archived-took-no-backups.md)
 - [A page server ignored `archive_dir`](page-server-ignores-archive-dir.md)
 - [A proxy variable sent a backup for loopback to another machine](proxy-variable-sends-a-local-backup-in-the-clear.md)
 - [After a gap in the archive, nothing later can be restored until the next backup](archive-gap-waits-for-a-backup.md)
@@ -368,6 +380,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 ### The dump did not read or keep something
 
+- [A dump left out the row order of an empty table, and of a materialized view](dump-lost-a-row-order.md)
 - [A dropped public schema returned after a restore](dropped-public-schema-returns.md)
 - [A dump dropped the grants on an extension's functions](dump-drops-an-extensions-grants.md)
 - [A dump lost the values that an upgrade had kept](dump-dropped-waiting-values.md)
@@ -646,8 +659,10 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A cascade passed a child that was deleted while it waited](cascade-passes-a-deleted-child.md)
 - [A cascade that waited missed renumbered children](cascade-misses-children.md)
 - [A partial rollback let another writer past a row's lock](partial-rollback-opens-a-row.md)
+- [A sample was drawn again after a wait](sample-drawn-again-after-a-wait.md)
 - [A waiting UPDATE or DELETE lost rows whose keys were renumbered](renumbered-rows.md)
 - [A writer that waited behind a schema change used the old types](waiting-writer-uses-old-types.md)
+- [A writer that had waited still matched the row's old ctid](old-ctid-after-a-wait.md)
 - [After a lock wait, LATERAL with UNION ALL kept the old row](lateral-union-recheck.md)
 - [FOR KEY SHARE gave the old row after a wait, or called a sound value damaged](key-share-old-row.md)
 - [Under REPEATABLE READ a child was stored against another parent](child-of-another-parent.md)
@@ -696,6 +711,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 - [A row that was reached through an index and a lock was not recorded as read](locked-row-was-not-recorded.md)
 - [A second change of a row excused a stale read of it](second-change-excused-a-stale-read.md)
+- [A statement that was run again saw its first attempt's `currval()`](second-attempt-saw-the-firsts-values.md)
 - [A test of partial rollbacks ran out of time under ThreadSanitizer](partial-rollbacks-undo-the-same-changes-again.md)
 - [A timeout in a rollback doomed the transaction](timeout-in-a-rollback-dooms-the-transaction.md)
 - [After a failed undo a session could never roll back](rollback-refused-for-good.md)
@@ -860,6 +876,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A grouped subquery was refused when it was used again](grouped-subquery-used-again.md)
 - [A key in two spellings counted as two](one-key-in-two-spellings.md)
 - [A subquery could not read a grouped tableoid](grouped-tableoid-in-a-subquery.md)
+- [An inlined call no longer matched its key in GROUP BY](inlined-call-missed-its-key.md)
 - [ON CONFLICT did not find an index whose predicate has a ROW](arbiter-with-a-row-is-not-found.md)
 
 ### A domain or a modifier was dropped, or checked twice
@@ -1144,6 +1161,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 
 ### A shortage fell on the wrong work
 
+- [Statements that waited for memory were refused while cursors were about to free it](waiters-refused-beside-busy-cursors.md)
 - [A lock's holder waited for memory behind its own waiters](holder-waits-for-memory.md)
 - [A paused reader was ended for memory that could not have helped](paused-reader-ended-in-vain.md)
 - [Queries that began together were refused, though each fitted](queries-that-began-together-were-refused.md)
@@ -1226,6 +1244,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [An older dump dropped policies and triggers](older-dump-drops-policies-and-triggers.md)
 - [Going back to 0.4.0 left an index stale](going-back-leaves-a-polymorphic-index-stale.md)
 - [Publications and subscriptions stored new forms at cluster version 4](stream-forms-did-not-wait-for-the-version.md)
+- [A function could name a new system view's row type at version 5](new-row-type-at-version-5.md)
 - [The two releases disagreed about accents](releases-disagreed-about-accents.md)
 - [Upgraded replicas read an index that an old primary did not keep up](old-primary-leaves-an-index-behind.md)
 
@@ -1265,6 +1284,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [A test of queued changes failed about once in a hundred loaded runs](queue-test-needed-a-running-sweeper.md)
 - [A test went on before the node that it paused had stopped](pause-that-had-not-begun.md)
 - [The history checker excused every 40001 on a node that replaced its data](checker-excused-any-replaced-data.md)
+- [The model test counted pages while a rollback was still running](model-test-outran-a-rollback.md)
 - [The test of a voter that is deposed during its replay hung now and then](test-of-a-deposed-voter-hung.md)
 - [ThreadSanitizer ended a node that archived its log](archiver-thread-exit-race.md)
 - [Two kinds of test could fail with nothing wrong](tests-that-depended-on-time.md)

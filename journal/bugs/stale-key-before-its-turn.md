@@ -10,4 +10,4 @@
 
 **Test.** `test_a_stale_key_takes_no_duplicate_before_its_turn` in `tests/cluster/test_version_4.py`.
 
-**Open.** Before the raise the key still takes duplicates. Nothing can be marked at version 5, and refusing every such table, sound ones too, would end the rolling upgrade.
+Before the raise the key [still takes duplicates](../leaving-version-4.md#a-stale-key-before-the-raise), as under 0.5.0.

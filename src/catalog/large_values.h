@@ -50,6 +50,8 @@ class LargeValueSource {
   LargeValueSource(txn::Basis basis, const txn::View& view, txn::Transaction& transaction)
       : view_(basis == txn::Basis::kView ? &view : nullptr), transaction_(&transaction) {}
 
+  // Null unless the rows come in the order of a scan.
+  SideScan* scan() const { return scan_; }
   // The value that a pointer stands for, in the arena. Throws XX001 if the side tree lacks it.
   std::string_view read(TreeId tree, std::string_view cell, Arena& arena) const;
   // The values of the side entries of rows that have one, in the arena. They throw XX001 too.

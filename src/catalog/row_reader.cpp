@@ -121,6 +121,27 @@ void RowReader::read_side_tree(std::span<const txn::Entry> entries, LargeValueSo
   }
 }
 
+// One pass does what read_side_tree() would, unless the column has large values too.
+[[gnu::flatten]] bool RowReader::try_read_apart(const Slot slot, ColumnPosition position,
+                                                std::span<const txn::Entry> entries,
+                                                SideScan& sides, Arena& arena, Value* out) {
+  if (std::ranges::any_of(entries, [&](const txn::Entry& entry) {
+        const Cell cell = slot.load_variable(entry.value.data());
+        return cell.large && !is_apart(cell);
+      })) {
+    return false;
+  }
+  for (const txn::Entry& entry : entries) {
+    if (slot.load_variable(entry.value.data()).large) {
+      const std::optional<std::string_view> side = sides.find(entry.key);
+      *out = slot.storage.decode(
+          arena.copy(side_value(side ? *side : throw missing_side_entry(), position)));
+    }
+    ++out;
+  }
+  return true;
+}
+
 // The slot is a copy so that it stays in registers across the stores to `out`.
 [[gnu::flatten]] void RowReader::read_column(const Slot slot, std::span<const txn::Entry> entries,
                                              Value* out) {
@@ -140,10 +161,13 @@ void RowReader::read_side_tree(std::span<const txn::Entry> entries, LargeValueSo
     read_each([&](const txn::Entry& entry) { return slot.load_key(entry.key.data()); });
   } else if (slot.place == Slot::Place::kVariable &&
              slot.storage.kind() == types::StorageKind::kBytes) {
+    bool any_large = false;
     read_each([&](const txn::Entry& entry) {
       const Cell cell = slot.load_variable(entry.value.data());
-      return cell.large ? read_value(slot, entry) : cell.value;
+      any_large |= cell.large;
+      return cell.value;
     });
+    has_left_some_out_ |= any_large && !skips_side_tree_;
   } else {
     read_each([&](const txn::Entry& entry) { return read_value(slot, entry); });
   }
@@ -154,6 +178,8 @@ void RowReader::read_batch(std::span<const txn::Entry> entries, LargeValueSource
   if (columns_.empty()) {
     return;
   }
+  bool lacks_some = false;
+  std::optional<std::size_t> only_lacking;  // A column, if the rows also have one layout.
   // Each run of rows with one layout is decoded a column at a time.
   for (std::size_t first = 0, end = 0; first < entries.size(); first = end) {
     const RowLayout& layout = layouts_.of(entries[first].value);
@@ -163,9 +189,21 @@ void RowReader::read_batch(std::span<const txn::Entry> entries, LargeValueSource
     }
     for (std::size_t i = 0; i < columns_.size(); ++i) {
       read_column(layout.slots[columns_[i]], entries.subspan(first, end - first), out[i] + first);
+      if (std::exchange(has_left_some_out_, false)) {
+        const bool is_only = !std::exchange(lacks_some, true) && end - first == entries.size();
+        only_lacking = is_only ? std::optional(i) : std::nullopt;
+      }
     }
   }
-  if (has_left_some_out_) {
+  if (only_lacking && source.scan() != nullptr) {
+    const ColumnPosition position = columns_[*only_lacking];
+    has_read_side_tree_ = true;
+    if (try_read_apart(layouts_.of(entries.front().value).slots[position], position, entries,
+                       *source.scan(), arena, out[*only_lacking])) {
+      return;
+    }
+  }
+  if (lacks_some) {
     read_side_tree(entries, source, arena,
                    [&](std::size_t row, std::size_t i) -> Value& { return out[i][row]; });
   }

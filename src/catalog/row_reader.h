@@ -57,6 +57,9 @@ class RowReader {
   // And this fills it in. `place` takes the number of an entry and of a chosen column.
   void read_side_tree(std::span<const txn::Entry> entries, LargeValueSource source, Arena& arena,
                       const auto& place);
+  static bool try_read_apart(Slot slot, ColumnPosition position,
+                             std::span<const txn::Entry> entries, SideScan& sides, Arena& arena,
+                             types::Value* out);
 
   TreeId large_value_tree_;
   std::vector<ColumnPosition> columns_;

@@ -358,6 +358,26 @@ CounterState Session::read_sequence(const Table& sequence) {
   return counter(sequence.sequence.counter).read(transaction_, sequence.sequence);
 }
 
+Session::DrawnValues Session::drawn_values() const {
+  DrawnValues drawn{.last_sequence = last_sequence_};
+  for (const auto& [oid, use] : sequences_) {
+    if (use.current) {
+      drawn.current.emplace_back(oid, *use.current);
+    }
+  }
+  return drawn;
+}
+
+void Session::restore(const DrawnValues& earlier) {
+  for (auto& [oid, use] : sequences_) {
+    use.current.reset();
+  }
+  for (const auto& [oid, value] : earlier.current) {
+    sequences_[oid].current = value;
+  }
+  last_sequence_ = earlier.last_sequence;
+}
+
 void Session::discard_sequences() {
   sequences_.clear();
   last_sequence_ = kNoOid;

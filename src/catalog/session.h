@@ -11,6 +11,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <functional>
@@ -173,6 +174,15 @@ class Session {
   void set_value(const Table& sequence, std::int64_t value, bool called);
   CounterState read_sequence(const Table& sequence);
   void discard_sequences();
+
+  // What currval and lastval give. No rollback changes that, so whoever runs a statement again
+  // without the client's knowledge restores it. The values that were drawn stay used.
+  struct DrawnValues {
+    absl::InlinedVector<std::pair<Oid, std::int64_t>, 4> current;
+    Oid last_sequence = kNoOid;
+  };
+  DrawnValues drawn_values() const;
+  void restore(const DrawnValues& earlier);
 
  private:
   struct SequenceUse {

@@ -352,7 +352,15 @@ struct VirtualContext;
 class RowSink;
 using VirtualRows = void (*)(const VirtualContext& context, RowSink& sink);
 // What a system table's column says of the relation that a row is about.
-enum class VirtualKey : std::uint8_t { kOid, kName, kSchemaName, kTypeOid, kTypeName };
+enum class VirtualKey : std::uint8_t {
+  kOid,
+  kName,
+  kSchemaName,
+  kTypeOid,
+  kTypeName,
+  kParentOid,  // Of a table that one of its foreign keys refers to.
+  kUsedOid,    // Of anything that it depends on.
+};
 
 // Anything that a FROM clause can name.
 struct Table {

@@ -42,17 +42,6 @@ void move_apart(std::span<const ColumnPosition> chosen, std::span<Cell> cells, s
   }
 }
 
-std::string_view side_value(std::string_view entry, ColumnPosition column) {
-  for (ByteReader in(entry); !in.done();) {
-    const std::uint64_t tag = in.varint();
-    const std::string_view bytes = tag % 2 != 0 ? in.rest() : in.sized();
-    if (tag / 2 == column) {
-      return bytes;
-    }
-  }
-  throw missing_side_entry();
-}
-
 std::string with_values_inline(const RowLayout& layout, std::string_view row,
                                std::string_view entry) {
   std::string whole(row.substr(0, layout.head_bytes));
@@ -111,7 +100,7 @@ void SideScan::seek(std::string_view row_key) {
   is_placed_ = true;
 }
 
-std::optional<std::string_view> SideScan::find(std::string_view row_key) {
+std::optional<std::string_view> SideScan::search(std::string_view row_key) {
   constexpr std::size_t kEntriesAtOnce = 256;
   constexpr int kBatchesWalked = 2;  // Past those, it is quicker to start again at the key.
   bool has_sought = !is_placed_;
@@ -119,8 +108,8 @@ std::optional<std::string_view> SideScan::find(std::string_view row_key) {
     seek(row_key);
   }
   for (int batches = 0;;) {
-    if (!ahead_.empty() && ahead_.front().key.substr(prefix_.size()) == row_key) [[likely]] {
-      return std::exchange(ahead_, ahead_.subspan(1)).front().value;
+    if (is_next(row_key)) {
+      return take_next();
     }
     if (!ahead_.empty() && is_before(ahead_.front(), row_key)) {
       const auto is_passed = [&](const txn::Entry& entry) { return is_before(entry, row_key); };

@@ -18,6 +18,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/arena.h"
@@ -53,13 +54,22 @@ std::string_view side_key(std::string_view row_key, Arena& arena);
 inline constexpr std::size_t kSideValueOverhead = 4;
 // Moves the values of the `chosen` columns out of `cells` and into `entry`, which it overwrites.
 void move_apart(std::span<const ColumnPosition> chosen, std::span<Cell> cells, std::string& entry);
+// The XX001 for a cell whose entry is not there.
+SqlError missing_side_entry();
 // A column's stored bytes, within the entry's value. Throws XX001 if they are not there.
-std::string_view side_value(std::string_view entry, ColumnPosition column);
+inline std::string_view side_value(std::string_view entry, ColumnPosition column) {
+  for (ByteReader in(entry); !in.done();) {
+    const std::uint64_t tag = in.varint();
+    const std::string_view bytes = tag % 2 != 0 ? in.rest() : in.sized();
+    if (tag / 2 == column) {
+      return bytes;
+    }
+  }
+  throw missing_side_entry();
+}
 // The stored row as it would be with the entry's values in it. It may be too large to store.
 std::string with_values_inline(const RowLayout& layout, std::string_view row,
                                std::string_view entry);
-// The XX001 for a cell whose entry is not there.
-SqlError missing_side_entry();
 
 // Reads the joined row with that key, or returns false. Two rows with the same stored bytes are
 // equal only if these are the same too.
@@ -78,7 +88,9 @@ class SideScan {
   // Says that the next keys lie in this range of the rows' keys. At first they may be any.
   void restart(const txn::KeyRange& rows);
   // The entry's value, until the next call. Keys are cheap in the scan's order, but any will do.
-  std::optional<std::string_view> find(std::string_view row_key);
+  std::optional<std::string_view> find(std::string_view row_key) {
+    return is_placed_ && is_next(row_key) ? take_next() : search(row_key);
+  }
 
   // For the chunks of a large value, if its number follows the last one's, as after a load. Its
   // find() takes a chunk's key. Null if lookups are likely to be cheaper.
@@ -88,6 +100,17 @@ class SideScan {
   SideScan(const txn::View& view, TreeId tree, txn::Direction direction, std::string_view prefix)
       : view_(view), tree_(tree), direction_(direction), prefix_(prefix) {}
 
+  bool is_next(std::string_view row_key) const {
+    using Number = std::uint64_t;  // The usual key, for which a library call would cost most.
+    if (ahead_.empty() || ahead_.front().key.size() != prefix_.size() + row_key.size()) {
+      return false;
+    }
+    const char* const key = ahead_.front().key.data() + prefix_.size();
+    return row_key.size() == sizeof(Number) ? load<Number>(key) == load<Number>(row_key.data())
+                                            : std::string_view(key, row_key.size()) == row_key;
+  }
+  std::string_view take_next() { return std::exchange(ahead_, ahead_.subspan(1)).front().value; }
+  std::optional<std::string_view> search(std::string_view row_key);
   void seek(std::string_view row_key);
   bool is_before(const txn::Entry& entry, std::string_view row_key) const;
 

@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "cli/small_blocks.h"
 #include "runtime/foreign_buffer.h"
 #include "runtime/heap.h"
 #include "runtime/residence.h"
@@ -19,6 +20,11 @@
 namespace {
 
 namespace heap = baton::runtime::heap;
+
+using baton::cli::SmallBlocks;
+thread_local constinit SmallBlocks small_blocks;
+// Each block that is kept may keep a page of the allocator's from being returned.
+thread_local constinit bool keeps_small_blocks = false;
 
 #ifdef BATON_MIMALLOC
 // Or its wholly free segments of 32 MB stay resident until it next wants one.
@@ -30,8 +36,12 @@ namespace heap = baton::runtime::heap;
 // that is busy or asleep may never return them, however little of the heap is in use.
 void follow_pressure() {
   static const long usual_delay = mi_option_get(mi_option_decommit_delay);
-  const long delay =
-      heap::is_tight() || baton::runtime::residence::is_above_ordinary() ? 0 : usual_delay;
+  const bool is_pressed = heap::is_tight() || baton::runtime::residence::is_above_ordinary();
+  keeps_small_blocks = !is_pressed;
+  if (is_pressed) {
+    small_blocks.clear();
+  }
+  const long delay = is_pressed ? 0 : usual_delay;
   if (mi_option_get(mi_option_decommit_delay) != delay) {
     mi_option_set(mi_option_decommit_delay, delay);
   }
@@ -67,6 +77,7 @@ thread_local constinit bool tells_at_exit = false;
     pthread_key_t made{};
     pthread_key_create(&made, [](void*) {
       tells_at_exit = false;
+      small_blocks.clear();
       heap::detail::tell();
     });
     return made;
@@ -85,6 +96,13 @@ void count(std::int64_t bytes) {
 
 void* try_allocate(std::size_t bytes, std::align_val_t alignment) noexcept {
   const auto unit = static_cast<std::size_t>(alignment);
+  if (keeps_small_blocks && unit == 0 && bytes <= SmallBlocks::kLargestBytes) [[likely]] {
+    bytes = SmallBlocks::round_up(bytes);
+    if (void* block = small_blocks.take(bytes)) {
+      count(static_cast<std::int64_t>(bytes));
+      return block;
+    }
+  }
   void* block = unit == 0 ? std::malloc(bytes) : memalign(unit, bytes);
   bytes = malloc_usable_size(block);
   count(static_cast<std::int64_t>(bytes));
@@ -119,7 +137,9 @@ void release(void* block) noexcept {
   if (bytes >= kBigBytes) [[unlikely]] {
     keep_or_return(block, bytes);
   }
-  std::free(block);
+  if (!keeps_small_blocks || !small_blocks.keep(block, bytes)) {
+    std::free(block);
+  }
 }
 
 }  // namespace

@@ -214,10 +214,10 @@ void Node::watch_partner(const Facts& facts) {
       Duration(1s) * static_cast<Duration::rep>(peers_.member_count()) /
       static_cast<Duration::rep>(is_lost ? kUrgentReadsPerSecond : kIdleReadsPerSecond);
   peers_.set_partner(region.partner.name);
-  partner_watch_.watch(is_standby || is_voter() ? region.partner : Partner{},
+  partner_watch_.watch(protocol_.record(),
                        is_voter() ? (is_lost ? kQuickPause : kVotersPause)
                                   : std::max<Duration>(turn, is_lost ? kQuickPause : 1s),
-                       is_voter(), is_standby);
+                       is_voter());
 }
 
 void Node::on_sighting(const std::string& partner, const RegistryContents& contents,
@@ -296,6 +296,8 @@ void Node::log_changes(const Record& record, Stance stance, const std::string& o
 
 void Node::serve_registry(const std::stop_token& stop) {
   runtime::describe_thread("etcd client");
+  constexpr std::size_t kMostProblemsLogged = 16;
+  Names logged;  // Since etcd last worked.
   ThreadLock lock(mutex_);
   while (requested_.wait(lock, stop,
                          [this]() REQUIRES_LOCK(mutex_) { return request_.has_value(); })) {
@@ -313,17 +315,18 @@ void Node::serve_registry(const std::stop_token& stop) {
       failed_(error.message);
       return;
     }
-    bool changed = false;
     tell([&]() REQUIRES_LOCK(mutex_) {
       protocol_.on_registry(state, ReadLease::now());
       if (state && protocol_.record_went_back()) {
         problem = kRecordWentBack;
       }
-      changed = problem.empty() != std::exchange(registry_problem_, problem).empty();
+      registry_problem_ = problem;
     });
-    if (changed) {
-      problem.empty() ? spdlog::info("etcd works")
-                      : spdlog::warn("there is no failover: {}", problem);
+    if (problem.empty() && !std::exchange(logged, {}).empty()) {
+      spdlog::info("etcd works");
+    } else if (!problem.empty() && !contains(logged, problem) &&
+               logged.size() < kMostProblemsLogged) {
+      spdlog::warn("there is no failover: {}", logged.emplace_back(problem));
     }
     lock.lock();
   }

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <system_error>
+#include <utility>
 
 #include "base/error.h"
 #include "io/sectors.h"
@@ -68,17 +69,21 @@ class SystemFile final : public File {
   SystemFile& operator=(const SystemFile&) = delete;
   ~SystemFile() override { close(descriptor_); }
 
-  // A file system with no direct I/O, such as an old tmpfs, refuses this and stays cached.
-  void bypass_cache() const { fcntl(descriptor_, F_SETFL, O_DIRECT); }
+  // A file system with no direct I/O, such as an old tmpfs, refuses this and stays cached. Linux
+  // gives the alignment from 6.1 on.
+  void bypass_cache() {
+    fcntl(descriptor_, F_SETFL, O_DIRECT);
+    struct statx status{};
+    takes_sectors_ = statx(descriptor_, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
+                     status.stx_dio_offset_align == kSectorBytes;
+    device_ = {status.stx_dev_major, status.stx_dev_minor};
+  }
 
   int descriptor() const override { return descriptor_; }
-  // Linux gives the alignment from 6.1 on.
+  bool can_read_sectors() const override { return takes_sectors_; }
   bool can_write_sectors() const override {
-    struct statx status{};
-    return statx(descriptor_, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
-           status.stx_dio_offset_align == kSectorBytes &&
-           has_small_physical_sectors(
-               fmt::format("/sys/dev/block/{}:{}", status.stx_dev_major, status.stx_dev_minor));
+    return takes_sectors_ && has_small_physical_sectors(fmt::format("/sys/dev/block/{}:{}",
+                                                                    device_.first, device_.second));
   }
   void read(std::uint64_t offset, std::span<char> blocks) override {
     note_traffic(Traffic::kBlockingRead, blocks.size());
@@ -143,6 +148,8 @@ class SystemFile final : public File {
 
   Path path_;
   int descriptor_;
+  bool takes_sectors_ = false;
+  std::pair<unsigned, unsigned> device_;  // Its major and minor numbers.
 };
 
 class SystemDisk final : public Disk {

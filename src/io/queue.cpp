@@ -196,7 +196,8 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch, Deadline now) {
   const std::size_t first = batch->started;
   const Request& request = requests[first];
   const bool writes = request.to_write != nullptr;
-  const std::uint64_t start = writes ? request.offset : round_down_to_block(request.offset);
+  const std::uint64_t unit = request.file->can_read_sectors() ? kSectorBytes : kBlockBytes;
+  const std::uint64_t start = writes ? request.offset : request.offset / unit * unit;
   const auto joins_next = [&](std::size_t next, std::size_t room) {
     return next < requests.size() && joins(requests[next - 1], requests[next], start, room);
   };
@@ -220,7 +221,7 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch, Deadline now) {
   if (is_cut_short && reads_cut_short_ == kReadsOfAScan && huge_pages_left.fetch_sub(1) > 0) {
     long_buffers_.emplace(2 * kHugePageBytes, Mapping::HugePages::kYes);
   }
-  end = writes ? end : round_up_to_block(end);
+  end = writes ? end : (end + unit - 1) / unit * unit;
   slot = {slot.buffer, batch, first, batch->started, start, end - start, now};
 
   const int descriptor = request.file->descriptor();

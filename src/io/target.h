@@ -17,7 +17,8 @@ constexpr std::uint64_t round_up_to_block(std::uint64_t bytes) {
   return round_down_to_block(bytes + kBlockBytes - 1);
 }
 
-// A file, as batches of requests see it. Buffers, offsets and lengths are whole blocks.
+// A file, as batches of requests see it. Buffers, offsets and lengths are whole blocks, unless it
+// takes sectors.
 class Target {
  public:
   virtual ~Target() = default;
@@ -26,6 +27,8 @@ class Target {
   virtual void read(std::uint64_t offset, std::span<char> blocks) = 0;
   virtual void write(std::uint64_t offset, std::span<const char> blocks) = 0;
 
+  // Whether a read's offset and length need only be whole sectors. It makes no system call.
+  virtual bool can_read_sectors() const { return false; }
   // Whether a write's offset and length need only be whole sectors.
   virtual bool can_write_sectors() const { return false; }
 

@@ -141,6 +141,10 @@ void TemporaryFile::read(std::uint64_t offset, std::span<const std::size_t> leng
   }
 }
 
+void TemporaryFile::read_ahead(std::uint64_t offset, std::size_t bytes) const {
+  ::posix_fadvise(file_.get(), offset, bytes, POSIX_FADV_WILLNEED);
+}
+
 void TemporaryFile::write_behind(std::uint64_t written, std::uint64_t dropped) const {
   const auto sync = [&](std::uint64_t bytes, unsigned how) {
     // Some sandboxes lack the call, which loses nothing.

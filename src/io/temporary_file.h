@@ -34,6 +34,8 @@ class TemporaryFile {
   // Reads neighbouring blocks of these lengths. `room` is as long as they are with their checksums,
   // and their bytes end up at its front. Throws XX001 if one is not what was written.
   void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::span<char> room) const;
+  // Has the kernel start to read these bytes into its cache, and does not wait for them.
+  void read_ahead(std::uint64_t offset, std::size_t bytes) const;
   // Writes out what lies before `written`, and drops what lies before `dropped` from the cache.
   void write_behind(std::uint64_t written, std::uint64_t dropped) const;
   bool empty_out() const;

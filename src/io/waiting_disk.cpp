@@ -114,6 +114,7 @@ class WaitingDisk::WaitingFile final : public File {
       : disk_(disk), path_(std::move(path)), file_(std::move(file)) {}
 
   int descriptor() const override { return file_->descriptor(); }
+  bool can_read_sectors() const override { return file_->can_read_sectors(); }
   bool can_write_sectors() const override { return file_->can_write_sectors(); }
   void read(std::uint64_t offset, std::span<char> blocks) override { file_->read(offset, blocks); }
   void write(std::uint64_t offset, std::span<const char> blocks) override {

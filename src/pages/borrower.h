@@ -106,8 +106,13 @@ class Borrower {
   std::uint64_t pages_repaired() const { return repaired_; }
 
  private:
-  // It has the contracts of these five.
+  // It has the contracts of these six.
   friend class Bypass;
+  void prefetch(PageId page) const {
+    frames_.prefetch_bucket(page);
+    holdings_.prefetch_change(page);
+    recent_misses_.prefetch(page);
+  }
   bool prefers_excerpt(PageId page) { return can_take_excerpt(page) && !recent_misses_.note(page); }
   bool can_take_excerpt(PageId page);
   void ask_for_excerpts(std::span<const std::shared_ptr<Loan>> loans);

@@ -44,6 +44,8 @@ class Bypass {
 
   // Whether even single rows and versions are worth borrowing now.
   bool borrows() const { return !is_from_disk_ && is_in_use(); }
+  // Starts to load into the CPU's cache what suits() and is_still_newest() will read.
+  void prefetch(PageId page) const { borrower_.prefetch(page); }
   // Whether this node has no copy that could be newer than a peer's. Counts no miss.
   bool can_borrow(PageId page) const { return borrower_.can_take_excerpt(page); }
   // For loans that have their wish and pages, each of which suits() or can_borrow() allowed. They

@@ -242,8 +242,11 @@ bool Checkpointer::give_way(StepStart& start) {
                std::chrono::duration<double>(now - oldest_noted_at_) / pace_.time);
   // At the least speed, a turn is done by the time that it is three behind.
   const double forgone = 1 - std::clamp((turns_behind - 1) / 2, spare, 1.0);
-  start.position = start.position + static_cast<std::uint64_t>(forgone * grown);
   start.time += std::chrono::duration_cast<Duration>(forgone * passed);
+  if (log_.are_syncs_awaited()) {  // After a power cut, commits would wait for all that log.
+    return forgone > 0;
+  }
+  start.position = start.position + static_cast<std::uint64_t>(forgone * grown);
   // Writers are slowed if they get far past the last capture.
   if (forgone > 0 && position > captured_at_ + turn_bytes() / kStepsInTurn &&
       position < start.position + turn_bytes() / kStepsInTurn) {

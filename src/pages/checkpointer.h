@@ -7,7 +7,7 @@
 //
 // After a power cut, commits wait for the recovery of voters and page servers, so those take short
 // turns whatever their memory. A large cache that holds everything gives way while the log's syncs
-// are slow. Recovery may then replay up to three turns.
+// are slow. Recovery may then replay up to three turns, but on those nodes no more log than usual.
 //
 // While it is ahead of its pace, or has no room for a page, it gives disk space back. When room is
 // short (room.h), it takes whole checkpoints at full speed in between.

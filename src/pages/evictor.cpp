@@ -29,9 +29,13 @@ constexpr Duration kEagerPause = std::chrono::milliseconds(2);
 // More than the leaves of a thousand open transactions.
 constexpr std::size_t kMostNewcomers = 8192;
 
+// Such a group's queues take about 4 kB, so all of them fit in an eighth of the pool.
+constexpr std::size_t kBlocksForABusyGroup = 2;
+
 // It must last through the clock's first turn, which frees nothing.
 std::size_t reserve_for(std::size_t capacity) {
-  return std::max({std::clamp<std::size_t>(capacity / 16, 2, 256),
+  return std::max({std::clamp<std::size_t>(capacity / 16, 2, 64),
+                   std::min<std::size_t>(capacity / 32, 256),
                    std::min<std::size_t>(capacity / 64, 1024), capacity / 256});
 }
 
@@ -73,6 +77,7 @@ Evictor::Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& 
       is_eager_(filter_use == KeyFilters::Use::kAlways),
       reserve_(reserve_for(frames.capacity())),
       newcomers_(std::min(frames.capacity() / 8, kMostNewcomers)),
+      busy_groups_(frames.capacity() / kBlocksForABusyGroup),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
     sweeper.thread = io::start_thread("evictor", [this, &sweeper] { run(sweeper.doorbell); });
@@ -208,6 +213,9 @@ bool Evictor::admit(Frame& frame, PageId page) {
   frame.usage().forget_form();
   frame.usage().welcome();
   newcomers_.note(page);
+  if (has_evicted() && !is_version_page(page)) {
+    busy_groups_.note_miss(page);
+  }
   return true;
 }
 
@@ -290,6 +298,13 @@ void Evictor::evict_every_leaf(WriteBatch& batch) {
   batch.write();
 }
 
+// Not once half of the reserve is gone, or workers would soon have to evict for themselves.
+void Evictor::give_way() {
+  if (frames_.spare_count(slack_in(reserve_)) > reserve_ / 2) {
+    runtime::leave_core_to_pinned();
+  }
+}
+
 // Returns about how many blocks it freed, and not zero if it freed anything. It gives up two turns
 // after the last credit was spent, since those reach every page that is not in use.
 std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
@@ -297,6 +312,7 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
   note_shortage();
   std::size_t parts = 0;
   for (std::size_t blocks = 1; blocks > 0 && parts < wanted * kParts; parts += blocks * kParts) {
+    give_way();
     blocks = frames_.close_holes(frames_.free_count() == 0 ? 0 : slack_in(reserve_));
   }
   const std::size_t count = frames_.used();
@@ -307,6 +323,7 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
        ((steps & stride_mask) != 0 || parts / kParts + batch.frames().size() < wanted);
        ++steps, ++hand) {
     if ((steps & stride_mask) == 0) {
+      give_way();
       hand = hand_.fetch_add(stride_mask + 1, std::memory_order_relaxed) % count;
     }
     Frame& frame = frames_[hand < count ? hand : hand % count];

@@ -15,6 +15,7 @@
 #include "io/background.h"
 #include "log/log.h"
 #include "pages/absent_space.h"
+#include "pages/busy_groups.h"
 #include "pages/forms.h"
 #include "pages/frames.h"
 #include "pages/key_filters.h"
@@ -34,6 +35,7 @@ class Evictor {
 
   Forms& forms() { return forms_; }
   MergeOffers& offers() { return offers_; }
+  const BusyGroups& busy_groups() const { return busy_groups_; }
 
   // Returns a latched frame with no page. Evicts one itself if it has to, or waits until it can.
   // It can be interrupted only once it has waited unusually long.
@@ -86,6 +88,7 @@ class Evictor {
   bool offer_to_merger(Frame& frame);
   Lsn limit() const { return spilled_.load() ? kAnyPosition : log_.saved(); }
   void note_shortage();
+  void give_way();
   std::size_t evict(WriteBatch& batch, std::size_t wanted);
   void evict_every_leaf(WriteBatch& batch);
 
@@ -101,6 +104,7 @@ class Evictor {
   const bool is_eager_;        // See StorageOptions.
   const std::size_t reserve_;  // Free frames to keep.
   Newcomers newcomers_;
+  BusyGroups busy_groups_;
   std::atomic<bool> has_evicted_ = false;
   alignas(kCacheLineBytes) std::atomic<std::size_t> hand_ = 0;
   std::atomic<std::size_t> counted_turn_ = 0;

@@ -86,6 +86,9 @@ Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(option
     lodge_log();
     log_lock_ = runtime::Descriptor();  // It may be another folder now.
     log_lock_ = io::lock_lodged_folder(options_.dir / kLogDir);
+    if (options_.before_loading) {
+      options_.before_loading();
+    }
   } else if (purpose == Purpose::kReplace) {
     empty();
   }

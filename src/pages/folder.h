@@ -44,7 +44,8 @@ struct StorageOptions {
   bool remembers_hot_pages = false;  // For a node that serves, which reads them after a start.
   io::Disk* disk = &io::system_disk();
   log::OnDamage on_damage;
-  const PageFormat* format = nullptr;  // Without one, no page is packed and no change is queued.
+  std::function<void()> before_loading;  // Once the folder is locked, and its log is in place.
+  const PageFormat* format = nullptr;    // Without one, no page is packed and no change is queued.
   Packing packing = Packing::kWhenShort;
   // For tests: leaves are evicted as soon as they can be, and each gets a filter (key_filters.h).
   // Off, since nearly every use of a leaf then reads it (journal/key-filters.md).

@@ -48,6 +48,12 @@ FrameUsage::Verdict FrameUsage::visit(Holding holding, bool is_inner) {
   return Verdict::kUsed;
 }
 
+bool FrameUsage::is_hot() const {
+  const int credit = credit_.load(kRelaxed);
+  const int for_first_use = density() >= kDenseEnoughToTry ? kCreditForRead / 2 * density() : 0;
+  return credit != kNewcomer && (credit > for_first_use || was_read_.load(kRelaxed));
+}
+
 void FrameUsage::grant_second_life() { credit_.store(kCreditForChange * density(), kRelaxed); }
 
 // One that is small or was much used is worth packing again when it cools.

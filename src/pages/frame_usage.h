@@ -48,6 +48,8 @@ class FrameUsage {
   bool has_credit() const { return credit_.load(kRelaxed) > 0; }
   // The same, and it is no newcomer.
   bool is_proven() const { return has_credit() && credit_.load(kRelaxed) != kNewcomer; }
+  // Whether it has lately had more than the one use that brought it in.
+  bool is_hot() const;
   // Lets it stay for two more turns, however it is used.
   void reprieve() { credit_.store(1, kRelaxed); }
   // For a whole page that has spent its credit, and has been packed in place of being evicted.

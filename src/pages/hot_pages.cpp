@@ -45,7 +45,7 @@ HotPages HotPages::list(const Frames& frames, std::size_t stretch, bool has_evic
   for (std::size_t index = first; index < std::min(used, first + kFramesInStretch); ++index) {
     Frame& frame = frames[index];
     if (const PageId page = frame.page(); page < kFirstVersionPage && !frame.is_part()) {
-      (!has_evicted || frame.usage().is_proven() ? listed.hot : listed.others).push_back(page);
+      (!has_evicted || frame.usage().is_hot() ? listed.hot : listed.others).push_back(page);
     }
   }
   std::ranges::sort(listed.hot);

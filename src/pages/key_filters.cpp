@@ -14,7 +14,8 @@
 namespace baton::pages {
 namespace {
 
-using FilterWord = std::uint64_t;
+using FilterWord = std::uint32_t;
+constexpr std::size_t kBitsInFilterWord = 8 * sizeof(FilterWord);
 
 // These say "perhaps" for 2% and 30% of absent keys (journal/key-filters.md).
 constexpr double kMostBitsForAKey = 8;
@@ -23,7 +24,7 @@ constexpr double kFewestBitsForAKey = 2.5;
 constexpr std::size_t kFilterGrowthDivisor = 4;
 
 constexpr std::size_t kFilteredPages = 1 << 30;
-constexpr std::size_t kPlacesInBlock = kPageBytes / sizeof(std::uint32_t);
+constexpr std::size_t kChainsInBlock = kPageBytes / sizeof(std::uint32_t);
 constexpr std::size_t kWordsInSlab = kPageBytes / sizeof(FilterWord);
 constexpr std::size_t kMostFilterSlabs = UINT32_MAX / kWordsInSlab - 1;
 
@@ -39,8 +40,8 @@ std::uint64_t hash_for_filter(std::string_view key) { return absl::HashOf(key); 
 }  // namespace
 
 // Its bits follow it.
-struct KeyFilters::Filter {
-  static constexpr std::size_t kHeadWords = 2;
+struct [[gnu::packed, gnu::aligned(sizeof(FilterWord))]] KeyFilters::Filter {
+  static constexpr std::size_t kHeadWords = 5;
   static constexpr std::size_t kMostWords = UINT8_MAX;
 
   Lsn position;  // It has the keys that the page had then.
@@ -49,6 +50,7 @@ struct KeyFilters::Filter {
   std::uint8_t words;
   std::uint8_t probes : 7;
   bool is_current : 1;
+  Place next = 0;  // In its chain.
 
   std::size_t all_words() const { return kHeadWords + words; }
   void copy_to(Filter& to) const { std::memmove(&to, this, all_words() * sizeof(FilterWord)); }
@@ -59,8 +61,8 @@ struct KeyFilters::Filter {
     constexpr std::uint64_t kRemix = 0xD6E8FEB86659FD93;
     for (int probe = 0; probe < probes; ++probe) {
       hash = (hash ^ hash >> 32) * kRemix;
-      const std::uint64_t bit = (hash >> 32) * words * 64 >> 32;
-      if (!visit(bit / 64, FilterWord{1} << bit % 64)) {
+      const std::uint64_t bit = (hash >> 32) * words * kBitsInFilterWord >> 32;
+      if (!visit(bit / kBitsInFilterWord, FilterWord{1} << bit % kBitsInFilterWord)) {
         return false;
       }
     }
@@ -78,9 +80,10 @@ struct KeyFilters::Filter {
   void fill(std::span<const std::uint64_t> hashes) {
     constexpr double kProbesForABit = 0.6;
     constexpr double kMostProbes = 6;
-    probes = static_cast<std::uint8_t>(
-        std::clamp(std::round(kProbesForABit * words * 64 / static_cast<double>(hashes.size() + 1)),
-                   1.0, kMostProbes));
+    probes =
+        static_cast<std::uint8_t>(std::clamp(std::round(kProbesForABit * words * kBitsInFilterWord /
+                                                        static_cast<double>(hashes.size() + 1)),
+                                             1.0, kMostProbes));
     std::memset(static_cast<void*>(this + 1), 0, words * sizeof(FilterWord));
     std::ranges::for_each(hashes, [this](std::uint64_t hash) { add(hash); });
   }
@@ -91,12 +94,12 @@ KeyFilters::KeyFilters(Frames& frames, ChunkPool& chunks, Use use)
       use_(frames.format() != nullptr && frames.format()->list_keys != nullptr ? use : Use::kNever),
       most_blocks_(blocks_for_filters(frames.capacity())),
       most_insert_bytes_(std::clamp<std::size_t>(frames.capacity() * 2, 4 << 10, 64 << 10)),
-      directory_(kFilteredPages / kPlacesInBlock * sizeof(void*)),
+      directory_(kFilteredPages / kPagesInChain / kChainsInBlock * sizeof(void*)),
       slab_addresses_((kMostFilterSlabs + 1) * sizeof(void*)),
       bits_for_a_key_(kMostBitsForAKey) {
   static_assert(sizeof(Filter) == Filter::kHeadWords * sizeof(FilterWord));
   // Queues keep what they have once taken, and on a replica would take it long before a failover.
-  chunks.leave_to_filters(is_in_use() ? most_blocks_ : 0);
+  chunks.leave_to_filters(is_in_use() ? most_blocks_ / 2 : 0);
 }
 
 KeyFilters::~KeyFilters() {
@@ -126,18 +129,19 @@ bool KeyFilters::try_spend_credit(TreeId tree) {
   return seen > 0;
 }
 
-std::atomic<KeyFilters::Place>* KeyFilters::place_of(PageId page) const {
+std::atomic<KeyFilters::Place>* KeyFilters::chain_of(PageId page) const {
   if (raw(page) >= kFilteredPages) {
     return nullptr;
   }
   const auto* blocks = reinterpret_cast<std::atomic<std::atomic<Place>*>*>(directory_.data());
-  std::atomic<Place>* block = blocks[raw(page) / kPlacesInBlock].load(std::memory_order_acquire);
-  return block != nullptr ? block + raw(page) % kPlacesInBlock : nullptr;
+  const std::size_t chain = raw(page) / kPagesInChain;
+  std::atomic<Place>* block = blocks[chain / kChainsInBlock].load(std::memory_order_acquire);
+  return block != nullptr ? block + chain % kChainsInBlock : nullptr;
 }
 
 bool KeyFilters::may_have_filter(PageId page) const {
-  const std::atomic<Place>* place = place_of(page);
-  return place != nullptr && place->load(std::memory_order_acquire) != 0;
+  const std::atomic<Place>* chain = chain_of(page);
+  return chain != nullptr && chain->load(std::memory_order_acquire) != 0;
 }
 
 KeyFilters::Filter& KeyFilters::filter_at(Place place) const {
@@ -145,8 +149,29 @@ KeyFilters::Filter& KeyFilters::filter_at(Place place) const {
   return *reinterpret_cast<Filter*>(slab + place % kWordsInSlab);
 }
 
+KeyFilters::Place KeyFilters::place_of(PageId page) const {
+  Place place = may_have_filter(page) ? chain_of(page)->load() : 0;
+  while (place != 0 && filter_at(place).page != raw(page)) {
+    place = filter_at(place).next;
+  }
+  return place;
+}
+
+// It reads nothing at `from`, which may have been overwritten.
+void KeyFilters::relink(PageId page, Place from, Place to) {
+  Place before = chain_of(page)->load();
+  if (before == from) {
+    return chain_of(page)->store(to);
+  }
+  while (filter_at(before).next != from) {
+    before = filter_at(before).next;
+  }
+  filter_at(before).next = to;
+}
+
 KeyFilters::Filter* KeyFilters::find(PageId page) const {
-  return may_have_filter(page) ? &filter_at(place_of(page)->load()) : nullptr;
+  const Place place = place_of(page);
+  return place != 0 ? &filter_at(place) : nullptr;
 }
 
 KeyFilters::Filter* KeyFilters::find_current(PageId page) const {
@@ -155,9 +180,9 @@ KeyFilters::Filter* KeyFilters::find_current(PageId page) const {
 }
 
 void KeyFilters::drop(PageId page) {
-  if (const Filter* filter = find(page)) {
-    live_words_ -= filter->all_words();
-    place_of(page)->store(0);
+  if (const Place place = place_of(page); place != 0) {
+    live_words_ -= filter_at(place).all_words();
+    relink(page, place, filter_at(place).next);
   }
 }
 
@@ -205,7 +230,8 @@ void KeyFilters::note_leaving(const Frame& frame) {
   const std::size_t spare = hashes.size() / kFilterGrowthDivisor + 1;
   const std::size_t keys = hashes.size() + spare / 2;
   const std::size_t words = std::clamp<std::size_t>(
-      std::lround(static_cast<double>(keys) * bits_for_a_key_ / 64), 1, Filter::kMostWords);
+      std::lround(static_cast<double>(keys) * bits_for_a_key_ / kBitsInFilterWord), 1,
+      Filter::kMostWords);
   struct {
     Filter filter;
     std::array<FilterWord, Filter::kMostWords> bits;
@@ -259,11 +285,11 @@ void KeyFilters::sweep(Slab& slab, bool keeps_live) {
     const PageId page{filter.page};
     const std::scoped_lock lock(stripe_of(page).lock);
     const std::size_t words = filter.all_words();
-    if (place_of(page)->load() == place && keeps_live) {
+    if (const bool is_live = place_of(page) == place; is_live && keeps_live) {
       filter.copy_to(filter_at(first + slab.used_words));
-      place_of(page)->store(first + slab.used_words);
+      relink(page, place, first + slab.used_words);
       slab.used_words += words;
-    } else if (place_of(page)->load() == place) {
+    } else if (is_live) {
       drop(page);
     }
     place += words;
@@ -301,13 +327,14 @@ void KeyFilters::turn_to_next_slab() {
 void KeyFilters::add(const Filter& made) {
   const PageId page{made.page};
   const std::scoped_lock lock(space_lock_);
-  if (place_of(page) == nullptr) {
+  if (chain_of(page) == nullptr) {
     char* block = borrow_block();
     if (block == nullptr) {
       return;
     }
     std::memset(block, 0, kPageBytes);
-    reinterpret_cast<std::atomic<char*>*>(directory_.data())[raw(page) / kPlacesInBlock] = block;
+    auto* blocks = reinterpret_cast<std::atomic<char*>*>(directory_.data());
+    blocks[raw(page) / kPagesInChain / kChainsInBlock] = block;
   }
   constexpr int kMostTurns = 4;
   for (int turns = 0; slabs_.empty() || slabs_.back().used_words + made.all_words() > kWordsInSlab;
@@ -323,7 +350,8 @@ void KeyFilters::add(const Filter& made) {
   live_words_ += made.all_words();
   made.copy_to(filter_at(place));
   const std::scoped_lock page_lock(stripe_of(page).lock);
-  place_of(page)->store(place);
+  filter_at(place).next = chain_of(page)->load();
+  chain_of(page)->store(place);
 }
 
 // Recovery may give a page a change that it has already.
@@ -344,7 +372,7 @@ void KeyFilters::note_change(PageId page, Lsn position, std::string_view change)
     filter->add(hash_for_filter(*effect.added));
     filter->spare_keys -= filter->spare_keys > 0 ? 1 : 0;
   }
-  filter->position = std::max(filter->position, position);
+  filter->position = std::max(Lsn{filter->position}, position);
 }
 
 void KeyFilters::note_own_insert(PageId page, Lsn position, std::string_view change) {
@@ -355,6 +383,9 @@ void KeyFilters::note_own_insert(PageId page, Lsn position, std::string_view cha
   Insert insert{page, position, std::string(change)};
   Stripe& stripe = stripe_of(page);
   const std::scoped_lock lock(stripe.lock);
+  if (find_current(page) == nullptr) {
+    return;
+  }
   stripe.insert_bytes += sizeof(Insert) + change.size();
   stripe.inserts.push_back(std::move(insert));
   for (; stripe.insert_bytes > most_insert_bytes_; stripe.inserts.pop_front()) {

@@ -9,9 +9,9 @@
 // - a change that waits beside the leaf is noted here, or else the filter is doubted.
 // One that is doubted or missing says "perhaps" (models/key_filter.pml).
 //
-// Filters lie in blocks that are borrowed from the pool, up to a sixth of it, out of the queues'
-// half. Then the oldest give way, and new ones are smaller. A tree gets filters only while it earns
-// them, by wanting keys that it lacks.
+// Filters lie in blocks that are borrowed from the pool, up to a sixth of it, and half of that out
+// of the queues' share. Then the oldest give way, and new ones are smaller. A tree gets filters
+// only while it earns them, by wanting keys that it lacks.
 #pragma once
 
 #include <array>
@@ -74,12 +74,14 @@ class KeyFilters {
   struct Filter;
   // Where a filter lies: its block's number from one, and its offset, in words.
   using Place = std::uint32_t;
+  // Most pages have no filter, so the filters of so many neighbours form one chain.
+  static constexpr std::size_t kPagesInChain = 8;
   struct Insert {
     PageId page;
     Lsn position;
     std::string change;
   };
-  // Its lock guards the filters and the places of its pages.
+  // Its lock guards the filters and the chains of its pages.
   struct alignas(kCacheLineBytes) Stripe {
     SpinLock lock;
     std::deque<Insert> inserts GUARDED_BY_LOCK(lock);  // Oldest first.
@@ -94,13 +96,17 @@ class KeyFilters {
     constexpr std::uint64_t kSpread = 0x9E3779B97F4A7C15;
     return credits_[raw(tree) * kSpread >> (64 - kCreditBits)];
   }
-  Stripe& stripe_of(PageId page) const { return stripes_[raw(page) % stripes_.size()]; }
-  // Null if no page near it has had a filter.
-  std::atomic<Place>* place_of(PageId page) const;
-  // Takes no lock, so the answer may be stale unless the caller keeps the page from leaving.
+  Stripe& stripe_of(PageId page) const {
+    return stripes_[raw(page) / kPagesInChain % stripes_.size()];
+  }
+  // The start of the page's chain. Null if no page near it has had a filter.
+  std::atomic<Place>* chain_of(PageId page) const;
+  // Takes no lock, so a no may be stale unless the caller keeps the page from leaving.
   bool may_have_filter(PageId page) const;
   Filter& filter_at(Place place) const;
-  // These three need the page's stripe.
+  // These five need the page's stripe. The first gives zero if it has no filter.
+  Place place_of(PageId page) const;
+  void relink(PageId page, Place from, Place to);
   Filter* find(PageId page) const;
   Filter* find_current(PageId page) const;
   void drop(PageId page);
@@ -119,7 +125,7 @@ class KeyFilters {
   const Use use_;
   const std::size_t most_blocks_;
   const std::size_t most_insert_bytes_;  // In a stripe.
-  const io::Mapping directory_;          // For each run of pages, the block with their places.
+  const io::Mapping directory_;  // For each run of pages, the block with their chains' starts.
   const io::Mapping slab_addresses_;
   mutable std::array<std::atomic<std::int32_t>, 1 << kCreditBits> credits_{};  // Trees share them.
   mutable std::array<Stripe, 32> stripes_;

@@ -514,9 +514,9 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
     }
   }
   // Without room for a journal, the position stays. The maps are stored all the same, since only
-  // that frees blocks.
+  // that frees blocks. The room is taken first on a disk that may be full before they are written.
   std::vector journaling(changed.size(), Slice::Journaling::kRenew);
-  if (!disk_.allows(io::DiskUse::kSlack)) {
+  if (!disk_.allows(io::DiskUse::kSpares)) {
     std::uint64_t spare = io::reserve_for_journals(dir_.parent_path());
     for (std::size_t index = 0; index < changed.size(); ++index) {
       journaling[index] = changed[index]->fit_journal(spare);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <utility>
 
 namespace baton::pages {
@@ -21,6 +22,8 @@ constexpr std::size_t kMergedShareDivisor = 8;
 constexpr std::size_t kSamples = 1024;
 // A page that needs no read is worth merging a little sooner.
 constexpr std::size_t kOfferedWhileSpillingBytes = ChangeQueues::kLongBytes * 3 / 4;
+// So is one whose queue is never spilled, since that takes memory from those that are.
+constexpr std::size_t kBusyQueueBytes = 768;
 constexpr Duration kSurveyTime = 500ms;
 // A node that has logged and queued so little in this time merges the rest, gently, to get its
 // cache back.
@@ -188,14 +191,20 @@ void Merger::add_long_queues(std::size_t most, std::vector<PageId>& pages) {
   }
 }
 
+std::size_t Merger::worth_spilling(const QueuedRun& run, PageId page) const {
+  return evictor_.busy_groups().has(page) ? 0 : run.worth_spilling(page);
+}
+
 void Merger::add_to_spill(const QueuedRun& run, Work& work) {
   const QueuedRun whole = run.with_bytes_on_disk();
   for (std::size_t each = 0; each < kPagesInRun; ++each) {
     const PageId page{raw(run.first) + each};
     if (whole.bytes[each] >= ChangeQueues::kLongBytes) {
       add_if_long(page, whole, work.pages);
+    } else if (run.bytes[each] >= kBusyQueueBytes && evictor_.busy_groups().has(page)) {
+      add_new({&page, 1}, work.pages);
     }
-    if (each % ChangeQueues::kGroupPages == 0 && run.worth_spilling(page) >= least_to_spill_) {
+    if (each % ChangeQueues::kGroupPages == 0 && worth_spilling(run, page) >= least_to_spill_) {
       work.groups.push_back(page);
     }
   }
@@ -270,20 +279,23 @@ void Merger::survey() {
   if (const std::uint64_t done = tally_.merges + tally_.bundle_bytes_written;
       stripe_ == 0 || done != done_at_sample_) {
     done_at_sample_ = done;
-    least_bytes_ =
-        total.pages == 0 ? 1 : std::max(total.bytes / total.pages, sample(&QueuedRun::worth));
-    least_to_spill_ = std::max<std::size_t>(spills ? sample(&QueuedRun::worth_spilling) : 0, 1);
+    least_bytes_ = total.pages == 0 ? 1
+                                    : std::max(total.bytes / total.pages,
+                                               sample(std::mem_fn(&QueuedRun::worth)));
+    least_to_spill_ = std::max<std::size_t>(
+        spills ? sample(std::bind_front(&Merger::worth_spilling, this)) : 0, 1);
   }
   offers_.want_at_least(spills ? kOfferedWhileSpillingBytes : least_bytes_);
 }
 
 // Gives the least that the best eighth are worth, or zero if few pages have a queue.
-std::size_t Merger::sample(std::size_t (QueuedRun::*worth)(PageId) const) {
+std::size_t Merger::sample(absl::FunctionRef<std::size_t(const QueuedRun&, PageId)> worth) {
   std::vector<std::size_t> lengths;
   for (std::size_t each = 0; each < kSamples; ++each) {
     const Slice& slice = *slices_[random_() % slices_.size()];
     const std::size_t index = random_() % pages_in_slice(PageId{});
-    if (const std::size_t bytes = (slice.queued_run(index).*worth)(PageId{index})) {
+    const QueuedRun run = slice.queued_run(index);
+    if (const std::size_t bytes = worth(run, PageId{raw(run.first) + index % kPagesInRun})) {
       lengths.push_back(bytes);
     }
   }

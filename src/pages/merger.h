@@ -9,10 +9,11 @@
 // the evictor offers it enough of those, and it need not go round.
 //
 // While the bundler spills, the hand takes groups of queues for that instead, and only long queues
-// are merged.
+// are merged. Groups that are often read (busy_groups.h) are never spilled.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <mutex>
@@ -52,7 +53,8 @@ class Merger {
   bool is_due(std::size_t rank) const;
   void follow_growth();
   Slice::Queued measure() REQUIRES_LOCK(hand_mutex_);
-  std::size_t sample(std::size_t (QueuedRun::*worth)(PageId) const) REQUIRES_LOCK(hand_mutex_);
+  std::size_t sample(absl::FunctionRef<std::size_t(const QueuedRun&, PageId)> worth)
+      REQUIRES_LOCK(hand_mutex_);
   bool is_quiet();
   Work choose(std::size_t most, std::size_t rank);
   QueuedRun run_with(PageId page) const;
@@ -60,6 +62,7 @@ class Merger {
       REQUIRES_LOCK(hand_mutex_);
   void add_if_long(PageId page, const QueuedRun& run, std::vector<PageId>& pages)
       REQUIRES_LOCK(hand_mutex_);
+  std::size_t worth_spilling(const QueuedRun& run, PageId page) const;
   void add_to_spill(const QueuedRun& run, Work& work) REQUIRES_LOCK(hand_mutex_);
   void add_long_queues(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
   void add_offered(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);

@@ -13,10 +13,12 @@ constexpr std::size_t kLeastStride = 64;
 
 }  // namespace
 
-// A piece wastes about a tenth, divided by this, and some sixty sizes are in use.
+// A piece wastes about a tenth, divided by this, and some sixty sizes are in use. A small pool
+// soon lends half of its blocks to queues and filters.
 std::size_t Pieces::blocks_in_run_for(std::size_t blocks) {
   constexpr std::size_t kBlocksForEachSquare = 128;
-  std::size_t length = kMostBlocksInRun;
+  constexpr std::size_t kBlocksOfSmallPool = 4096;
+  std::size_t length = blocks < kBlocksOfSmallPool ? 2 : kMostBlocksInRun;
   while (length > 1 && length * length * kBlocksForEachSquare > blocks) {
     length /= 2;
   }

@@ -19,6 +19,10 @@ class RecentMisses {
  public:
   explicit RecentMisses(std::size_t pages) : counts_(std::bit_ceil(pages)) {}
 
+  // Starts to load the page's count into the CPU's cache.
+  void prefetch(PageId page) const {
+    __builtin_prefetch(counts_.data() + (raw(page) & (counts_.size() - 1)));
+  }
   // Returns whether the page has now missed often.
   bool note(PageId page) {
     std::atomic<std::uint16_t>& entry = counts_[raw(page) & (counts_.size() - 1)];

@@ -23,16 +23,19 @@ Checkpointer::Pace pace_of(const StorageOptions& options) {
   // A turn costs a write of the pool's dirty pages, so a small pool can afford short ones.
   constexpr std::uint64_t kShortestTurnBytes = 256 << 20;
   constexpr std::uint64_t kShortestTurnThatGivesWay = 1 << 30;
-  // Recovery takes about two seconds for the longer, if a disk reads 125 MB a second. With half of
-  // the pool, the changes fit in the queues (journal/repair-and-restart.md).
-  constexpr std::uint64_t kShortestAwaitedTurnBytes = 64 << 20;
-  constexpr std::uint64_t kLongestAwaitedTurnBytes = 192 << 20;
+  // After a power cut commits stop for about 26 ms for each MiB of this, if a disk reads 125 MB a
+  // second. A page server has many more slices to commit, so it takes up to half of its pool, with
+  // which the changes still fit in the queues (journal/repair-and-restart.md).
+  constexpr std::uint64_t kAwaitedTurnBytes = 64 << 20;
+  constexpr std::uint64_t kLongestTurnOfPageServer = 192 << 20;
+  const bool is_page_server = options.keeping == Keeping::kShards;
   const std::uint64_t half = options.memory_bytes / 2;
   const std::uint64_t usual =
       std::min(options.checkpoint_log_bytes, std::max(half, kShortestTurnBytes));
   const std::uint64_t awaited =
-      std::min(usual, std::clamp(half, kShortestAwaitedTurnBytes, kLongestAwaitedTurnBytes));
-  return {.log_bytes = options.keeping == Keeping::kShards ? awaited : usual,
+      std::min(usual, is_page_server ? std::clamp(half, kAwaitedTurnBytes, kLongestTurnOfPageServer)
+                                     : kAwaitedTurnBytes);
+  return {.log_bytes = is_page_server ? awaited : usual,
           .time = options.checkpoint_time,
           .evictions = options.checkpoint_evictions,
           .awaited_log_bytes = awaited,

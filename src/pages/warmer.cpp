@@ -29,6 +29,16 @@ constexpr Duration kBetweenLooksAtRecovery = 20ms;
 constexpr Duration kBetweenLists = 15s;
 constexpr Duration kBetweenStretches = 1s;
 
+// Frames are also taken for the queued changes that a start finds.
+bool holds_any_page(const Frames& frames) {
+  for (std::size_t index = 0; index < frames.used(); ++index) {
+    if (frames[index].page() != kNoPage) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 class Warmer::Pass {
@@ -78,6 +88,14 @@ class Warmer::Pass {
     }
   }
 
+  // As newcomers, the hot pages would leave first, since the clock starts at their frames. No use
+  // brought the others in, so their first is to count.
+  void restore_credit(PageId page, bool is_hot) {
+    if (Frame* frame = frames_.find_quickly(page); frame != nullptr) {
+      is_hot ? frame->usage().grant_second_life() : frame->usage().reprieve();
+    }
+  }
+
   bool load_absent(bool is_hot) {
     const Deadline began = Clock::now();
     io::Reads reads = pool_.start_fetching(absent_);
@@ -89,6 +107,9 @@ class Warmer::Pass {
       }
       loaded += pool_.is_cached(page) ? 1 : 0;
       keep(page, is_hot);
+      if (is_after_start_) {
+        restore_credit(page, is_hot);
+      }
     }
     loaded_ += loaded;
     tally_.pages_warmed += loaded;
@@ -129,6 +150,7 @@ Warmer::Warmer(Frames& frames, BufferPool& pool, const LocalStore& local, const 
       log_(log),
       tally_(tally),
       keeps_list_(options.remembers_hot_pages),
+      began_empty_(!holds_any_page(frames)),
       files_(*options.disk, options.dir) {}
 
 bool Warmer::is_worthwhile() const { return frames_.capacity() >= kFewestFramesToWarm; }

@@ -68,7 +68,7 @@ class Warmer {
   const log::Log& log_;
   Tally& tally_;
   const bool keeps_list_;
-  const bool began_empty_ = frames_.used() == 0;
+  const bool began_empty_;
   HotPageFiles files_;  // Used by thread_ alone.
   std::atomic<Deadline> reloading_until_{};
   std::atomic<bool> stopping_ = false;

@@ -163,7 +163,8 @@ class Copier {
 
 RebuildingPace::RebuildingPace(std::function<bool()> lenders_strain_commits)
     : lenders_strain_commits_(std::move(lenders_strain_commits)),
-      pace_(kLeastPagesRebuiltInSecond, 2 * kLeastPagesRebuiltInSecond, Clock::now()) {}
+      pace_(kLeastPagesRebuiltInSecond, 2 * kLeastPagesRebuiltInSecond, Clock::now(),
+            io::RepairPace::Climb::kGentle) {}
 
 std::size_t RebuildingPace::window() const {
   return std::clamp(static_cast<std::size_t>(pace_.rate() * kSecondsInFlight), kFewestPagesInFlight,

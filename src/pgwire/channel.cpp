@@ -153,6 +153,21 @@ void Channel::flush() {
   sent_ = released_ = 0;
 }
 
+// The room comes first, since nothing may fail once a part of a message has left.
+void Channel::write_much(std::string_view bytes) {
+  if (!out_.empty() || bytes.size() < kFullBytes) {
+    write_raw(bytes);
+    return flush_if_full();
+  }
+  out_.reserve(bytes.size());
+  if (gate_) {
+    gate_();
+  }
+  write_raw(bytes.substr(socket_.write_some(bytes, Deadline{}, Interruptible::kNo)));
+  release();
+  flush();
+}
+
 bool Channel::flush_until(Deadline deadline) {
   pass_gate();
   if (sent_ < out_.size()) {

@@ -48,6 +48,8 @@ class Channel {
   // Gives back the room for output, if it has more than this.
   void trim_output(std::size_t kept_bytes);
   void write_raw(std::string_view bytes) { out_.append(bytes); }
+  // As write_raw() and flush_if_full(). What the socket takes at once is not copied first.
+  void write_much(std::string_view bytes);
 
   // `gate` runs before any bytes leave, and holds them back by waiting or throwing.
   void set_gate(std::function<void()> gate) { gate_ = std::move(gate); }

@@ -130,8 +130,7 @@ void WireClient::begin_copy_out(sql::Format format, std::size_t columns) {
 
 void WireClient::write_copy_data(std::string_view messages) {
   const runtime::heap::Refusable refusable;
-  channel_.write_raw(messages);
-  channel_.flush_if_full();
+  channel_.write_much(messages);
 }
 
 void WireClient::end_copy_out() { channel_.write('c').finish(); }

@@ -168,6 +168,8 @@ Answer Feed::place(const Peer& follower, std::optional<Lsn> from) {
   const ThreadLock lock(mutex_);
   if (follower.is_abroad) {
     abroad_[follower.name] = {};
+    // Sending costs more than the bytes do, and the distance makes it later than this anyway.
+    streams_.set_least_interval(follower.name, kLongestInterval);
   }
   const std::optional<RelayTree::Place> place =
       tree_.place(follower, from, {.oldest = log_.oldest(), .guests = streams_.count(Seat::kGuest)},

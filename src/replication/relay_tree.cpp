@@ -161,7 +161,9 @@ void RelayTree::take_out(Node& node) {
 
 std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::optional<Lsn> from,
                                                    const Primary& primary, Deadline now) {
-  const bool primary_has_room = primary.guests < kGuests;
+  // Ahead of its own region, a borrower would have log that no promotion could take from it.
+  const bool primary_has_room =
+      primary.guests < kGuests && !(node.peer.borrows && node.peer.is_abroad);
   if (!from && node.peer.borrows) {  // It starts wherever its parent is.
     std::optional<Choice> choice = choose(node, Lsn{UINT64_MAX}, primary, now);
     if (choice) {
@@ -299,9 +301,11 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
   for (auto& [name, each] : nodes_) {
     each.children = 0;
   }
+  std::size_t borrowing_roots = 0;
   for (const auto& [name, each] : nodes_) {
     if (each.parent != nullptr && !each.guest && now < each.present_until) {
       ++each.parent->children;
+      borrowing_roots += can_be_root_below(*each.parent, each) ? 1 : 0;
       streams_out[each.parent->host] += each.host != each.parent->host ? 1 : 0;
     }
   }
@@ -311,7 +315,9 @@ RelayTree::Node* RelayTree::best_parent(const Node& node, Lsn from, Deadline now
     const std::optional<Path> path = path_to(each, now);
     const std::size_t most =
         is_page_server(node.peer) || is_page_server(each.peer) ? kPageServerFanOut : kFanOut;
-    if (!path || each.children >= most || each.standing->oldest > from || !may_feed(each, node)) {
+    const bool is_fit =
+        may_feed(each, node) || (borrowing_roots < kRoots && can_be_root_below(each, node));
+    if (!path || each.children >= most || each.standing->oldest > from || !is_fit) {
       continue;
     }
     const bool remote = each.host != node.host;
@@ -342,6 +348,10 @@ bool RelayTree::may_feed(const Node& parent, const Node& child) const {
   return !is_voter(parent) && parent.peer.is_abroad == child.peer.is_abroad &&
          parent.peer.borrows == child.peer.borrows && (parent.peer.whole || !child.peer.whole) &&
          is_near_enough(parent.peer, child.peer);
+}
+
+bool RelayTree::can_be_root_below(const Node& parent, const Node& child) {
+  return child.peer.borrows && child.peer.is_abroad && parent.peer.whole && parent.peer.is_abroad;
 }
 
 bool RelayTree::anyone_keeps(const Node& node, Lsn from, Deadline now) const {

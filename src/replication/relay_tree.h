@@ -129,6 +129,8 @@ class RelayTree {
   Node* best_parent(const Node& node, Lsn from, Deadline now);
   bool neighbour_is_arriving(const Node& node, Deadline now) const;
   bool may_feed(const Node& parent, const Node& child) const;
+  // The log crosses to a standby once, so the tree of its borrowers begins below its own nodes.
+  static bool can_be_root_below(const Node& parent, const Node& child);
   bool anyone_keeps(const Node& node, Lsn from, Deadline now) const;
 
   const Deadline born_;

@@ -64,6 +64,11 @@ bool Streams::seat(const std::string& follower, Seat seat, std::size_t most) {
   return true;
 }
 
+void Streams::set_least_interval(const std::string& follower, Duration interval) {
+  const ThreadLock lock(mutex_);
+  streams_.at(follower)->least_interval = interval;
+}
+
 std::size_t Streams::count(Seat seat) {
   const ThreadLock lock(mutex_);
   return count_locked(seat);
@@ -263,7 +268,8 @@ void Streams::send_log(Stream& stream, Start start) {
         continue;
       }
       if (draft.paced) {
-        std::this_thread::sleep_until(next_tick(now, interval_));
+        std::this_thread::sleep_until(
+            next_tick(now, std::max(interval_.load(), stream.least_interval)));
       }
       changes_.wait(seen + 1, heartbeat, runtime::Interruptible::kNo);
     }

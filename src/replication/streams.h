@@ -82,6 +82,8 @@ class Streams {
   // Followers that no commit waits for get the parcels that this node packs this often.
   static constexpr Duration kShortestInterval = std::chrono::milliseconds(5);
   void set_interval(Duration interval) { interval_ = interval; }
+  // From `agree`. That follower gets them no more often than this.
+  void set_least_interval(const std::string& follower, Duration interval);
   Parcels& parcels() { return parcels_; }
   // There may be something new to send.
   void wake() { changes_.advance(++change_count_); }
@@ -94,6 +96,7 @@ class Streams {
     std::atomic<bool> fed = false;
     std::atomic<bool> ended = false;
     std::atomic<bool> has_confirmations = false;
+    Duration least_interval{};  // Set before its sender starts.
     // The rest is guarded by mutex_.
     bool counted = false;
     Lsn durable{};                                      // Zero until it reports.

@@ -72,6 +72,7 @@ alignas(kCacheLineBytes) std::atomic<std::int64_t> used = 0;
 std::atomic<std::int64_t> limit = std::numeric_limits<std::int64_t>::max() / 2;
 std::atomic<std::int64_t> budget = limit.load();  // The part of the limit that is for queries.
 std::atomic<std::int64_t> admitted = 0;           // Costly statements that are under way.
+std::atomic<Deadline> last_fetch_time{};
 std::atomic<std::size_t> most_kept = SIZE_MAX / 2;
 std::atomic<std::size_t> worker_share = SIZE_MAX / 2;
 
@@ -274,7 +275,9 @@ class Queue {
     last_ran_ = load.somebody_runs ? now : last_ran_;
     const auto hopeless = std::find_if(
         claims_.rbegin(), claims_.rend(), [&](const Claim& claim) REQUIRES_LOCK(lock_) {
-          const bool is_stuck = now > std::max(claim.asked, last_ran_) + kPatienceWhenStuck;
+          const Deadline fetched = std::min(last_fetch(), claim.asked + kPatience);
+          const bool is_stuck =
+              now > std::max({claim.asked, last_ran_, fetched}) + kPatienceWhenStuck;
           const bool is_starved = claim.wanted > kReserveBytes && now > claim.asked + kPatience;
           return claim.is_waiting() && claim.wanted > room() && (is_stuck || is_starved);
         });
@@ -459,6 +462,10 @@ void begin_costly_work() {
   }
   admitted += std::exchange(account->is_admitted, true) ? 0 : 1;
 }
+
+void note_fetch() { last_fetch_time.store(Clock::now(), std::memory_order_relaxed); }
+
+Deadline last_fetch() { return last_fetch_time.load(std::memory_order_relaxed); }
 
 void require_ease() {
   if (is_tight()) {

@@ -12,6 +12,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/clock.h"
 #include "base/cpu.h"
 
 namespace baton::runtime::heap {
@@ -107,6 +108,11 @@ void make_room_if_refusable(std::size_t bytes);
 void begin_costly_work();
 // For what would outlast its statement. Throws 53200 at once if the heap is tight.
 void require_ease();
+// Call as a cursor is read while the heap is filling. It will end and make room, though it asks for
+// none meanwhile, so those who wait are given longer.
+void note_fetch();
+// When that was last called.
+Deadline last_fetch();
 
 // While it lives, any allocation of kLargeBytes and any yield_point() calls make_room(). So the
 // code inside must be able to throw and to wait there: it holds no lock, and is changing nothing

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "runtime/thread.h"
 
 namespace baton::runtime {
 namespace {
@@ -38,6 +39,7 @@ void restart_process() {
     arguments[i] = words[i].data();
   }
   setpriority(PRIO_PROCESS, 0, first_niceness);
+  unpin_thread();  // The new process gets the cores of this thread.
   prctl(PR_SET_PDEATHSIG, signal_at_parents_death);
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   execv("/proc/self/exe", arguments.data());

@@ -8,10 +8,14 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdint>
+#include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/ids.h"
 
 namespace baton::runtime {
@@ -38,9 +42,27 @@ struct Scheduling {
   std::uint64_t period = 0;
 };
 
+std::atomic<bool> any_is_pinned = false;
+std::atomic<unsigned> reserved_cores = 0;
+thread_local constinit bool keeps_off_reserved_cores = false;
+
 cpu_set_t cores_of_process() {
   cpu_set_t cores;
   CHECK(sched_getaffinity(getpid(), sizeof cores, &cores) == 0, "cannot read the CPU affinity");
+  return cores;
+}
+
+cpu_set_t unreserved_cores() {
+  constexpr unsigned kFewestLeft = 2;
+  cpu_set_t cores = cores_of_process();
+  const unsigned all = CPU_COUNT(&cores);
+  const unsigned reserved = reserved_cores;
+  if (all < reserved + std::max(kFewestLeft, all / 4)) {
+    return cores;
+  }
+  for (unsigned core = 0; CPU_COUNT(&cores) + reserved > all; ++core) {
+    CPU_CLR(core, &cores);
+  }
   return cores;
 }
 
@@ -51,6 +73,8 @@ void make_room_for_priorities() {
               getpriority(PRIO_PROCESS, 0) - kNiceness.at(raw(Priority::kQueries)));
 }
 
+void reserve_cores_for_pinned(unsigned count) { reserved_cores = count; }
+
 // A niceness below zero needs a privilege or RLIMIT_NICE. A refusal costs only speed.
 void describe_thread(const char* name, Priority priority) {
   pthread_setname_np(pthread_self(), name);
@@ -59,8 +83,9 @@ void describe_thread(const char* name, Priority priority) {
                               .slice_nanoseconds = kSliceNanoseconds.at(raw(priority))};
   syscall(SYS_sched_setattr, 0, &scheduling, 0);
   prctl(PR_SET_TIMERSLACK, priority == Priority::kCommits ? kCommitSlackNanoseconds : 0);
-  const cpu_set_t cores = cores_of_process();
+  const cpu_set_t cores = unreserved_cores();
   sched_setaffinity(0, sizeof cores, &cores);
+  keeps_off_reserved_cores = static_cast<unsigned>(CPU_COUNT(&cores)) < count_cores_of_process();
 }
 
 unsigned count_cores_of_process() {
@@ -77,6 +102,21 @@ void pin_thread(unsigned number) {
     }
   }
   sched_setaffinity(0, sizeof cores, &cores);
+  any_is_pinned = true;
+}
+
+void unpin_thread() {
+  const cpu_set_t cores = cores_of_process();
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+void leave_core_to_pinned() {
+  constexpr Duration kMoment = std::chrono::microseconds(200);
+  thread_local constinit Deadline works_until{};
+  if (any_is_pinned && !keeps_off_reserved_cores && Clock::now() >= works_until) {
+    std::this_thread::sleep_for(kMoment);
+    works_until = after(kMoment);
+  }
 }
 
 }  // namespace baton::runtime

@@ -15,7 +15,13 @@ enum class Priority {
 // Call it on the main thread before starting others.
 void make_room_for_priorities();
 
-// The name has at most 15 characters. A thread that a pinned one started is set free.
+// Leaves so many of the process's lowest cores to pinned threads, which cannot move away from
+// whatever else lands there. It does nothing unless two others remain, and a quarter of all. Call
+// it before starting threads.
+void reserve_cores_for_pinned(unsigned count);
+
+// The name has at most 15 characters. The thread may then run on any core that is not reserved,
+// also if a pinned one started it.
 void describe_thread(const char* name, Priority priority = Priority::kOrdinary);
 
 // How many cores the process may run on, even if the calling thread is pinned to one.
@@ -23,5 +29,13 @@ unsigned count_cores_of_process();
 
 // Keeps the calling thread on the process's core of that number, counting round from its lowest.
 void pin_thread(unsigned number);
+// Lets the calling thread run on all of the process's cores, the reserved ones too.
+void unpin_thread();
+
+// For a background thread that computes for milliseconds at a time, to call between short steps and
+// with no latch. If it may share a core with a pinned thread, it sleeps after each moment of work.
+// A pinned worker cannot move, so it would wait for the whole burst, and all its sessions with it
+// (journal/the-tail-of-the-night-on-disk.md).
+void leave_core_to_pinned();
 
 }  // namespace baton::runtime

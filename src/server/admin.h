@@ -44,6 +44,9 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
 enum class Force : bool { kNo, kYes };
 std::string promote(const Config& config, Force by_force, Duration longest_warming);
 
+// As query_cluster(), of the partner of the cluster of these settings. Empty if etcd does not tell.
+std::vector<cluster::NodeStatus> query_partner(const Config& config);
+
 // Opens a cluster that is shut because it cannot reach its standby, and returns its primary.
 std::string reopen(const Config& config);
 

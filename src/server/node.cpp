@@ -316,6 +316,7 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
 void run_node(const Config& config) {
   runtime::prepare_for_restart();
   runtime::make_room_for_priorities();
+  runtime::reserve_cores_for_pinned(config.pin_workers ? worker_count(config) : 0);
   Ending ending;
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);

@@ -32,6 +32,12 @@ const cluster::Partner& partner_in(const Config& config, const Record& record) {
   return record.region.partner;
 }
 
+// For reaching the partner's etcd and nodes.
+Config config_abroad(Config config, const Record& own) {
+  config.cluster = settings_of(partner_in(config, own), *config.cluster);
+  return config;
+}
+
 // It does nothing if another change came first.
 void swap(const Config& config, const Record& last, const Record& next,
           std::optional<cluster::Tip> note = std::nullopt) {
@@ -47,10 +53,10 @@ std::vector<NodeStatus> ask_all(const Config& config, const RegistryContents& co
 class PlannedSwitch {
  public:
   PlannedSwitch(const Config& config, const Record& own, Duration longest_warming)
-      : config_(config), abroad_(config), longest_warming_(longest_warming) {
-    abroad_.cluster = settings_of(partner_in(config, own), *config.cluster);
-    partners_.emplace(registry_of(abroad_));
-  }
+      : config_(config),
+        abroad_(config_abroad(config, own)),
+        partners_(registry_of(abroad_)),
+        longest_warming_(longest_warming) {}
 
   // Each step follows from the two records alone, so it goes on from wherever another has stopped.
   void take_turn() {
@@ -81,7 +87,7 @@ class PlannedSwitch {
   const std::string& name() const { return abroad_.cluster->name; }
 
   RegistryContents read_partner() try {
-    RegistryContents contents = partners_->read();
+    RegistryContents contents = partners_.read();
     if (contents.cluster_id.empty() || !contents.objector.empty()) {
       throw cluster::RegistryError("its etcd has no record of it, or an old one");
     }
@@ -142,8 +148,8 @@ class PlannedSwitch {
   }
 
   const Config& config_;
-  Config abroad_;
-  std::optional<cluster::EtcdRegistry> partners_;
+  const Config abroad_;
+  cluster::EtcdRegistry partners_;
   const Duration longest_warming_;
 };
 
@@ -234,6 +240,12 @@ std::string promote(const Config& config, Force by_force, Duration longest_warmi
   }
   PlannedSwitch(config, record, longest_warming).take_turn();
   return await_primary_after(config, Epoch{}, kOpeningLimit);
+}
+
+std::vector<NodeStatus> query_partner(const Config& config) try {
+  return query_cluster(config_abroad(config, read_registry(config).state.record));
+} catch (const cluster::RegistryError&) {
+  return {};
 }
 
 std::string reopen(const Config& config) {

@@ -42,7 +42,7 @@ const KnownPast* find(const std::vector<KnownPast>& nodes, const std::string& na
 cluster::Region latest_region(cluster::Region region, const std::vector<KnownPast>& nodes) {
   const auto age = [](const cluster::Region& of) {
     return std::tuple(of.turn, of.part == cluster::Part::kStandby, !of.partner.name.empty(),
-                      of.part == cluster::Part::kInCharge, of.is_leased);
+                      of.part == cluster::Part::kInCharge, of.is_leased, of.partners_epoch);
   };
   for (const KnownPast& node : nodes) {
     region = age(node.record.region) > age(region) ? node.record.region : region;

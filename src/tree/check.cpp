@@ -221,6 +221,9 @@ class LeafBatch {
         absent_, [this](std::size_t index, std::string_view packed, std::string_view changes) {
           passed_[index] = {std::string(packed), std::string(changes)};
         });
+    std::vector<PageId> borrowed = absent_;
+    std::erase_if(borrowed, [&](PageId page) { return !pool.holdings().lacks(page); });
+    pool.fetch(borrowed);  // This does not wait for peers.
   }
 
   // A damaged page neither passes nor enters the pool.

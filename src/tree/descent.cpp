@@ -231,6 +231,8 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
       children[i] = step.child;
       if (leaves[i]->valid() && step.tree == tree && step.level > 0) {
         level = step.level - 1;
+        level == 0 && loans != nullptr ? forest.pool.bypass().prefetch(step.child)
+                                       : forest.pool.prefetch_bucket(step.child);
       } else {
         leaves[i].reset();
       }

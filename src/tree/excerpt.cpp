@@ -1,13 +1,12 @@
 #include "tree/excerpt.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <array>
 #include <memory>
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "pages/extent.h"
 #include "tree/packed_leaf.h"
 #include "tree/page_format.h"
 
@@ -43,10 +42,6 @@ ExcerptBuffers& excerpt_buffers() {
   return *mine;
 }
 
-std::uint32_t checksum_of_excerpt(PageId page, std::string_view excerpt) {
-  return XXH3_64bits_withSeed(excerpt.data(), excerpt.size(), raw(page));
-}
-
 // `write` appends the excerpt, and returns false to take it back.
 template <typename Write>
 bool append_framed(PageId page, std::string& lent, const Write& write) {
@@ -58,7 +53,7 @@ bool append_framed(PageId page, std::string& lent, const Write& write) {
   }
   const std::string_view excerpt = std::string_view(lent).substr(start + sizeof(ExcerptFrame));
   store(&lent[start], ExcerptFrame{static_cast<std::uint32_t>(excerpt.size()),
-                                   checksum_of_excerpt(page, excerpt)});
+                                   pages::checksum_of(page, excerpt)});
   return true;
 }
 
@@ -285,7 +280,7 @@ Excerpts await_excerpts(pages::Bypass& bypass, pages::Loan& loan) {
     const PageId page = index == 0 ? loan.page : loan.more_pages[index - 1];
     const auto frame = in.fixed<ExcerptFrame>();
     excerpts[index] = in.bytes(frame.bytes);
-    if (checksum_of_excerpt(page, excerpts[index]) != frame.checksum) {
+    if (pages::checksum_of(page, excerpts[index]) != frame.checksum) {
       throw pages::damaged_on_the_way(page);
     }
   }

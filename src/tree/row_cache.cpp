@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 
+#include "base/check.h"
 #include "base/schedule_point.h"
 #include "tree/node.h"
 
@@ -30,17 +31,32 @@ struct CachedRow {
 struct RowBin {
   static constexpr std::size_t kRows = 40;
 
+  // A bit for each row that has the tag.
+  std::uint64_t rows_with(std::uint8_t tag) const {
+    constexpr std::uint64_t kOnes = 0x0101010101010101;
+    constexpr std::uint64_t kLowBits = 0x7F * kOnes;
+    constexpr std::uint64_t kGathers = 0x0102040810204080;  // Each byte's low bit, in the top byte.
+    std::uint64_t rows = 0;
+#pragma GCC unroll 5
+    for (std::size_t first = 0; first < kRows; first += sizeof rows) {
+      const std::uint64_t differs = load<std::uint64_t>(&tags[first]) ^ tag * kOnes;
+      const std::uint64_t same = ~(((differs & kLowBits) + kLowBits) | differs) >> 7 & kOnes;
+      rows |= same * kGathers >> 56 << first;
+    }
+    return rows;
+  }
+
+  const char* row_at(std::size_t index) const { return bytes.data() + starts[index]; }
+
   // Calls `visit` with the index and the place of each row with that key.
   template <typename Visit>
   void for_each_match(std::uint8_t tag, TreeId tree, std::string_view key,
                       const Visit& visit) const {
-    const std::string_view all(tags.data(), kRows);
-    for (std::size_t index = 0; (index = all.find(static_cast<char>(tag), index)) < kRows;
-         ++index) {
-      const char* start = bytes.data() + starts[index];
+    for (std::uint64_t rows = rows_with(tag); rows != 0; rows &= rows - 1) {
+      const char* start = row_at(std::countr_zero(rows));
       const auto row = load<CachedRow>(start);
       if (row.tree == tree && std::string_view(start + sizeof row, row.key_bytes) == key) {
-        visit(index, start);
+        visit(std::countr_zero(rows), start);
       }
     }
   }
@@ -86,6 +102,41 @@ void RowCache::prefetch(TreeId tree, std::string_view key) const {
   if (const char* page = pool_.address_if_cached(place.page)) {
     prefetch_bytes(page + place.offset, offsetof(RowBin, bytes));
   }
+}
+
+// Each step needs what the last one loaded, so all keys take it before any takes the next.
+std::uint64_t RowCache::sift(TreeId tree, std::span<const std::string_view> keys) const {
+  CHECK(keys.size() <= kMostSifted, "too many keys to sift");
+  std::array<Place, kMostSifted> places;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    places[i] = place_of(tree, keys[i]);
+    pool_.prefetch_bucket(places[i].page);
+  }
+  for (const Place& place : std::span(places).first(keys.size())) {
+    pool_.prefetch_frame(place.page);
+  }
+  const pages::RacyReads racy;
+  std::array<const char*, kMostSifted> reached;
+  std::uint64_t left = 0;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (const char* page = pool_.address_if_cached(places[i].page)) {
+      prefetch_bytes(reached[i] = page + places[i].offset, offsetof(RowBin, bytes));
+      left |= std::uint64_t{1} << i;
+    }
+  }
+  for (std::uint64_t rest = left; rest != 0; rest &= rest - 1) {
+    const int i = std::countr_zero(rest);
+    const auto& bin = *reinterpret_cast<const RowBin*>(reached[i]);
+    if (const std::uint64_t rows = bin.rows_with(places[i].tag); rows != 0) {
+      prefetch_bytes(reached[i] = bin.row_at(std::countr_zero(rows)), 3 * kCacheLineBytes);
+    } else {
+      left ^= std::uint64_t{1} << i;
+    }
+  }
+  for (std::uint64_t rest = left; rest != 0; rest &= rest - 1) {
+    __builtin_prefetch(&changes_to(raw(load<CachedRow>(reached[std::countr_zero(rest)]).leaf)));
+  }
+  return left;
 }
 
 bool RowCache::find(TreeId tree, std::string_view key, Stamp& stamp, std::string& value) const {

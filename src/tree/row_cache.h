@@ -34,7 +34,11 @@ class RowCache {
 
   // The scratch page that would have the row.
   PageId page_of(TreeId tree, std::string_view key) const { return place_of(tree, key).page; }
+  // Starts to load the head of the row's bin into the CPU's cache.
   void prefetch(TreeId tree, std::string_view key) const;
+  // Gives a bit for each key that find() may well have, and starts to load what it will read.
+  static constexpr std::size_t kMostSifted = 64;
+  std::uint64_t sift(TreeId tree, std::span<const std::string_view> keys) const;
   // As copy_entry(), but absence says nothing.
   bool find(TreeId tree, std::string_view key, Stamp& stamp, std::string& value) const;
   // For what was just copied out of that leaf. Never waits, and may do nothing.

@@ -15,6 +15,19 @@ constexpr std::size_t kMostLeavesInBatch = 256;
 constexpr std::size_t kMostLeavesFromDisk = 96;
 constexpr std::size_t kFewLeavesFromDisk = 16;
 
+// None if the node is its parent's outermost on that side, or that has changed.
+std::optional<PageId> neighbour_of(const Path& path, int step) {
+  if (!path.parent) {
+    return std::nullopt;
+  }
+  const pages::RacyReads racy;
+  const NodeView parent(path.parent->data());
+  const int slot = path.slot_in_parent + step;
+  const auto found =
+      slot >= 0 && slot < parent.count() ? std::optional(parent.child(slot)) : std::nullopt;
+  return path.parent->valid() ? found : std::nullopt;
+}
+
 }  // namespace
 
 // Neighbours in one shard, which are one loan, or a batch of reads.
@@ -119,7 +132,7 @@ void ScanLoans::plan(const Target& from, const Need& need) {
       forest_.pool.capacity() / (is_from_disk_ ? (is_narrow ? 8 : 32) : (is_narrow ? 4 : 8)),
       runtime::heap::share_for_reading_ahead() / pages::kPageBytes * (is_narrow ? 2 : 1));
   const std::size_t room = allowed - std::min(allowed, forest_.pool.pages_ahead().load());
-  list_leaves(
+  const std::optional<PageId> next_parent = list_leaves(
       from, need,
       std::min(next_batch_, std::max(room / 8, is_from_disk_ ? kFewLeavesFromDisk : kFirstLeaves)),
       room);
@@ -130,12 +143,16 @@ void ScanLoans::plan(const Target& from, const Need& need) {
     leaf->mark = forest_.stripes.mark_of(leaf->page);
   }
   is_from_disk_ ? read(first, need) : ask(first, need);
+  if (next_parent && !is_from_disk_) {
+    forest_.pool.fetch({&*next_parent, 1});
+  }
 }
 
 // As far as their parent goes. A loan costs both ends more than a leaf does, and the lender's disk
 // a request. So a scan that is under way goes on to the end of a run, as far as `room` allows.
-void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most,
-                            std::size_t room) {
+// Gives the next parent, if the scan has yet to go there and this one has no more leaves.
+std::optional<PageId> ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most,
+                                             std::size_t room) {
   const std::size_t first = leaves_.size();
   const int step = way_ == Way::kForward ? 1 : -1;
   const bool ends_with_run = !is_from_disk_ && last_batch_ > 0 && !runtime::heap::is_tight();
@@ -148,8 +165,8 @@ void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t mo
     const pages::RacyReads racy;
     const NodeView parent(path->node.data());
     const int count = parent.count();
-    for (int slot = from.slot_in(parent);
-         slot >= 0 && slot < count && has_room_for(parent.child(slot)); slot += step) {
+    int slot = from.slot_in(parent);
+    for (; slot >= 0 && slot < count && has_room_for(parent.child(slot)); slot += step) {
       const int beyond = std::max(slot, slot + step);
       const std::optional fence = beyond < count ? parent.key(beyond) : parent.fences().upper;
       leaves_.push_back({parent.child(slot), std::optional<std::string>(fence)});
@@ -158,10 +175,11 @@ void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t mo
       }
     }
     if (path->node.valid()) {
-      return;
+      return slot < 0 || slot >= count ? neighbour_of(*path, step) : std::nullopt;
     }
     leaves_.resize(first);
   }
+  return std::nullopt;
 }
 
 void ScanLoans::ask(std::size_t first, const Need& need) {

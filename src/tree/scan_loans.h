@@ -44,7 +44,8 @@ class ScanLoans {
   bool is_last(const Leaf& leaf, const Need& need) const;
   void end_first_run();
   void plan(const Target& from, const Need& need);
-  void list_leaves(const Target& from, const Need& need, std::size_t most, std::size_t room);
+  std::optional<PageId> list_leaves(const Target& from, const Need& need, std::size_t most,
+                                    std::size_t room);
   void ask(std::size_t first, const Need& need);
   void read(std::size_t first, const Need& need);
 

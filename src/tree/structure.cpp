@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/check.h"
 #include "tree/descent.h"
@@ -20,6 +21,8 @@ constexpr std::size_t kThinBytes = kPageBytes / 4;
 constexpr std::size_t kMostMergedBytes = kPageBytes * 3 / 4;
 // Each takes a frame until its record is written, and the smallest pool has 64.
 constexpr int kMostFreedAtOnce = 16;
+// A loan takes longer than freeing all the leaves under one node does.
+constexpr int kInnerNodesAhead = 4;
 // These are not given a run of page numbers.
 constexpr int kLeavesInSmallTree = 4;
 
@@ -258,24 +261,29 @@ bool is_damaged(Forest& forest, PageId id) {
   }
 }
 
-// Frees the node's children, last first. Leaves are not read. A damaged node's stay allocated.
-void free_children(Forest& forest, PageId id) {
+// Frees the node's children, last first, and returns whether it came to their end. Leaves are not
+// read. A damaged node's stay allocated.
+bool free_children(Forest& forest, PageId id, std::int64_t& allowance) {
   if (is_damaged(forest, id)) {
-    return;
+    return true;
   }
-  while (true) {
+  while (allowance > 0) {
     forest.pool.room().await();
-    PageId last{};
+    std::vector<PageId> last_inner;
     {
       const pages::WriteGuard page = forest.pool.write(id);
       const NodeView node(page.data());
       if (node.is_leaf() || node.count() == 0) {
-        return;
+        return true;
       }
-      last = node.level() > 1 ? node.child(node.count() - 1) : PageId{};
+      for (int slot = std::max(node.count() - kInnerNodesAhead, 0);
+           node.level() > 1 && slot < node.count(); ++slot) {
+        last_inner.push_back(node.child(slot));
+      }
     }
-    if (last != PageId{}) {
-      free_children(forest, last);
+    forest.pool.fetch(last_inner);
+    if (!last_inner.empty() && !free_children(forest, last_inner.back(), allowance)) {
+      return false;
     }
     PageChange change(forest);
     const Page page = change.latch(id);
@@ -289,9 +297,11 @@ void free_children(Forest& forest, PageId id) {
       free_page(forest, change, node.child(slot));
       change.clear(change.add_fresh(node.child(slot)));
     }
+    allowance -= node.count() - first;
     change.remove(page, first, node.count() - first);
     change.commit();
   }
+  return false;
 }
 
 }  // namespace
@@ -354,17 +364,17 @@ TreeId plant(PageChange& change, Page root) {
   return tree;
 }
 
-void free_below_root(Forest& forest, TreeId tree) {
+bool free_below_root(Forest& forest, TreeId tree, std::int64_t& allowance) {
   PageChange change(forest);
   if (is_damaged(forest, root_of(tree))) {
     change.clear(change.add_fresh(root_of(tree)));
     change.commit();
-    return;
+    return true;
   }
   change.set_bytes(change.latch(root_of(tree)), NodeView::kTreeOffset,
                    std::string(sizeof(TreeId), '\0'));
   change.commit();
-  free_children(forest, root_of(tree));
+  return free_children(forest, root_of(tree), allowance);
 }
 
 }  // namespace baton::tree

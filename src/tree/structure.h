@@ -32,8 +32,9 @@ void start_leaf_between(Forest& forest, TreeId tree, std::string_view last, std:
 // Makes the page the root of an empty tree.
 TreeId plant(PageChange& change, PageChange::Page root);
 
-// Frees every page of a tree that nothing can reach any more, except its root. After a crash it
-// can be run again, and meanwhile descents find no such tree.
-void free_below_root(Forest& forest, TreeId tree);
+// Frees the pages of a tree that nothing can reach any more, except its root, and takes them from
+// `allowance`. Returns false if it stopped because that ran out. Then, or after a crash, it can be
+// run again, and meanwhile descents find no such tree.
+bool free_below_root(Forest& forest, TreeId tree, std::int64_t& allowance);
 
 }  // namespace baton::tree

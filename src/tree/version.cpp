@@ -29,6 +29,22 @@ std::size_t length_of_varints(std::string_view bytes, std::size_t count) {
   return count == 0 ? at : bytes.size() + 1;
 }
 
+// As ByteReader::varint(), with no branch that depends on the length.
+template <typename T>
+T wide_varint(ByteReader& from) {
+  if (from.remaining() >= sizeof(std::uint64_t)) [[likely]] {
+    auto word = load<std::uint64_t>(ByteReader(from).rest().data());
+    if (const std::uint64_t ends = ~word & 0x8080'8080'8080'8080) [[likely]] {
+      from.bytes(std::countr_zero(ends) / 8 + 1);
+      word &= ends ^ (ends - 1);
+      word = (word & 0x007F'007F'007F'007F) | (word & 0x7F00'7F00'7F00'7F00) >> 1;
+      word = (word & 0x0000'3FFF'0000'3FFF) | (word & 0x3FFF'0000'3FFF'0000) >> 2;
+      return static_cast<T>((word & 0x0FFF'FFFF) | (word >> 32) << 28);
+    }
+  }
+  return from.varint<T>();
+}
+
 }  // namespace
 
 std::span<const Anchor::Link> Anchor::to_anchors() const {
@@ -110,19 +126,19 @@ void Version::encode(std::string& out) const {
   is_base = (parts & kBase) != 0;
   has_replaced = (parts & kReplaced) != 0;
   is_anchor = (parts & kAnchor) != 0;
-  writer = from.varint<TxnId>();
+  writer = wide_varint<TxnId>(from);
   tree = from.varint<TreeId>();
   key = from.sized();
   if (may_leave_tombstone) {
     deleted_bytes = from.varint();
   }
   if (has_replaced) {
-    replaced.writer = from.varint<TxnId>();
+    replaced.writer = wide_varint<TxnId>(from);
     replaced.statement = from.varint<std::uint32_t>();
     replaced.unpack_flags(from.fixed<std::uint8_t>());
-    replaced.previous = from.varint<VersionAddress>();
+    replaced.previous = wide_varint<VersionAddress>(from);
     if (is_base) {
-      replaced.base = {from.varint<VersionAddress>(),
+      replaced.base = {wide_varint<VersionAddress>(from),
                        Margins::unpack(from.varint<std::uint16_t>())};
     }
   }

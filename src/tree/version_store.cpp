@@ -250,12 +250,32 @@ void VersionStore::fetch_for_cleanup(VersionPageNumber first, VersionPageNumber 
   fetch(numbers);
 }
 
-bool VersionStore::prefetch(VersionAddress address) const {
-  const char* page = pool_.address_if_cached(version_page_id(page_number_of(address)));
-  if (page != nullptr) {
-    prefetch_bytes(page + offset_of(address), 3 * kCacheLineBytes);
+[[gnu::flatten]] void VersionStore::copy_cached(std::span<const VersionAddress> addresses,
+                                                std::string& buffer, Copies& copies) const {
+  constexpr std::size_t kLongestBytes = 4 * kCacheLineBytes;
+  addresses = addresses.first(std::min(addresses.size(), copies.size()));
+  buffer.resize(std::max(buffer.size(), addresses.size() * kLongestBytes));
+  for (const VersionAddress address : addresses) {
+    pool_.prefetch_frame(version_page_id(page_number_of(address)));
   }
-  return page != nullptr;
+  std::array<std::optional<pages::ReadGuard>, std::tuple_size_v<Copies>> guards;
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    if (const VersionPageNumber number = page_number_of(addresses[i]); number >= begin_) {
+      std::construct_at(&guards[i], pool_.read_if_cached(version_page_id(number)));
+    }
+    if (guards[i]) {
+      prefetch_bytes(guards[i]->data() + offset_of(addresses[i]), 3 * kCacheLineBytes);
+    }
+  }
+  const pages::RacyReads racy;
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    copies[i] = {};
+    const std::string_view encoded = guards[i] ? encoded_at(guards[i]->data(), addresses[i]) : "";
+    if (char* const to = &buffer[i * kLongestBytes]; guards[i] && encoded.size() <= kLongestBytes) {
+      copy_bytes(encoded, to);
+      copies[i] = {to, guards[i]->valid() ? encoded.size() : 0};
+    }
+  }
 }
 
 VersionPageNumber VersionStore::close_pages(TxnId floor) {

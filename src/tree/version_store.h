@@ -119,8 +119,11 @@ class VersionStore {
   // tombstone.
   void fetch(std::span<const VersionPageNumber> numbers) const;
   void fetch_for_cleanup(VersionPageNumber first, VersionPageNumber end) const;
-  // Starts bringing a version into the CPU's cache. False if its page is not in memory.
-  bool prefetch(VersionAddress address) const;
+  // Copies as many of the versions as `copies` can name into `buffer`, together, so that their
+  // misses in the CPU's cache overlap. Never waits: one that needs read_encoded() is left empty.
+  using Copies = std::array<std::string_view, 64>;
+  void copy_cached(std::span<const VersionAddress> addresses, std::string& buffer,
+                   Copies& copies) const;
 
   LastAnchors& last_anchors() { return last_anchors_; }
   const LastAnchors& last_anchors() const { return last_anchors_; }

@@ -60,7 +60,9 @@ bool Cleanup::step() {
     cleaned_ = gathered_;
     is_purging_ = false;
   }
-  unless_damaged([&] { free_dead_trees(core_.forest, floor, stranded_); });
+  bool more_trees = false;
+  unless_damaged(
+      [&] { more_trees = free_dead_trees(core_.forest, floor, stranded_, kPagesFreedInStep); });
   drop_cleaned_pages();
   if (more_pages || !tombstones_.empty()) {
     return true;
@@ -68,7 +70,7 @@ bool Cleanup::step() {
   core_.forest.versions.set_longest_span(longest_span(core_));
   warn_of_limits();
   enforce_retention_limit();
-  return false;
+  return more_trees;
 }
 
 bool Cleanup::has_gathered_enough() const {

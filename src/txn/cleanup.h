@@ -18,6 +18,9 @@ namespace baton::txn {
 
 class Cleanup {
  public:
+  // Of dropped trees. Terabytes take minutes to free, and the rest of the work cannot wait so long.
+  static constexpr std::int64_t kPagesFreedInStep = 4096;
+
   explicit Cleanup(Core& core);
 
   // Does a bounded share of the work, without waiting for the log. Returns whether more is ready.

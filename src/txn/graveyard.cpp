@@ -123,7 +123,8 @@ std::set<TreeId> trees_with_graves(tree::Forest& forest) {
   return trees;
 }
 
-void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded) {
+bool free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded,
+                     std::int64_t most_pages) {
   for (const Grave& grave : graves_below(forest, floor)) {
     if (std::ranges::count(stranded, writer_of(grave)) != 0) {
       continue;
@@ -138,7 +139,9 @@ void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> s
       }
       continue;
     }
-    tree::free_below_root(forest, grave.tree);
+    if (!tree::free_below_root(forest, grave.tree, most_pages)) {
+      return true;
+    }
     tree::with_maps(forest, [&] {
       tree::PageChange change(forest);
       LatchedEntry entry = LatchedEntry::find(forest, kGraveyardTree, grave.key).value();
@@ -149,6 +152,7 @@ void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> s
     });
     tree::merge_if_thin(forest, kGraveyardTree, grave.key);
   }
+  return false;
 }
 
 }  // namespace baton::txn

@@ -35,8 +35,10 @@ void copy_version(tree::Forest& forest, TxnId writer, tree::VersionAddress addre
 // Whether their entries are live or not.
 std::set<TreeId> trees_with_graves(tree::Forest& forest);
 
-// The `stranded` are below the floor without having finished.
-void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded);
+// Frees about `most_pages` of the trees whose entries are below the floor, and returns whether it
+// stopped for that reason. The `stranded` are below the floor without having finished.
+bool free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded,
+                     std::int64_t most_pages);
 
 // The trees that wait to be freed, as the bytes that each transaction dropped. None if the list
 // is damaged.

@@ -249,42 +249,56 @@ void Scan::collect_more_leaves(std::size_t limit) {
   }
 }
 
-void Scan::fetch_versions() const {
-  tree::Forest& forest = view().core_->forest;
-  std::vector<PageId> absent;
-  for (const Walk& walk : walks_) {
-    const tree::VersionAddress address = view().first_read(walk.stamp);
-    if (!forest.versions.prefetch(address) && !version_loans_) {
-      absent.push_back(tree::version_page_id(tree::page_number_of(address)));
-    }
+void Scan::fetch_versions(std::span<const tree::VersionAddress> addresses) const {
+  std::vector<tree::VersionPageNumber> numbers(addresses.size());
+  std::ranges::transform(addresses, numbers.begin(), tree::page_number_of);
+  view().core_->forest.versions.fetch(numbers);
+}
+
+bool Scan::step(Walk& walk, std::string_view copy) {
+  Entry& entry = entries_[walk.entry];
+  const std::string_view delta =
+      view().step_stamp_back(walk.stamp, version_, true, version_loans_.get(), copy);
+  if (delta.empty()) {
+    return true;
   }
-  forest.pool.fetch(absent);
+  // The value lies in `leaf_` or `old_values_`, and nothing else will read it there.
+  if (!tree::try_apply_in_place(delta,
+                                {const_cast<char*>(entry.value.data()), entry.value.size()})) {
+    tree::apply_delta(delta, value_ = entry.value);
+    entry.value = old_values_.copy(value_);
+  }
+  const bool seen = view().sees(walk.stamp);
+  if (!seen && walk.stamp.previous != tree::VersionAddress{}) {
+    return true;
+  }
+  if (!seen || walk.stamp.deleted()) {
+    entry = {};
+  }
+  return false;
 }
 
 // Takes one step along every chain at a time, so that their cache misses and disk reads overlap.
 void Scan::step_walks() {
-  fetch_versions();
+  const tree::VersionStore& versions = view().core_->forest.versions;
   tally_.steps_back += walks_.size();
+  addresses_.resize(walks_.size());
+  std::ranges::transform(walks_, addresses_.begin(),
+                         [this](const Walk& walk) { return view().first_read(walk.stamp); });
+  bool may_fetch = !version_loans_;
   auto kept = walks_.begin();
-  for (Walk& walk : walks_) {
-    Entry& entry = entries_[walk.entry];
-    const std::string_view delta =
-        view().step_stamp_back(walk.stamp, version_, true, version_loans_.get());
-    if (delta.empty()) {
-      *kept++ = walk;
-      continue;
+  tree::VersionStore::Copies copies;
+  for (std::size_t i = 0; i < walks_.size(); ++i) {
+    const std::span rest = std::span(addresses_).subspan(i);
+    if (i % copies.size() == 0) {
+      versions.copy_cached(rest, copied_, copies);
     }
-    // The value lies in `leaf_` or `old_values_`, and nothing else will read it there.
-    if (!tree::try_apply_in_place(delta,
-                                  {const_cast<char*>(entry.value.data()), entry.value.size()})) {
-      tree::apply_delta(delta, value_ = entry.value);
-      entry.value = old_values_.copy(value_);
+    const std::string_view copy = copies[i % copies.size()];
+    if (copy.empty() && std::exchange(may_fetch, false)) {
+      fetch_versions(rest);
     }
-    const bool seen = view().sees(walk.stamp);
-    if (!seen && walk.stamp.previous != tree::VersionAddress{}) {
-      *kept++ = walk;
-    } else if (!seen || walk.stamp.deleted()) {
-      entry = {};
+    if (step(walks_[i], copy)) {
+      *kept++ = walks_[i];
     }
   }
   walks_.erase(kept, walks_.end());

@@ -87,7 +87,10 @@ class Scan {
   bool sees(const tree::Stamp& stamp);
   void find_old_versions(std::size_t limit);
   void step_walks();
-  void fetch_versions() const;
+  // Takes one step, given a copy of the first version to read or none. Returns whether more follow.
+  bool step(Walk& walk, std::string_view copy);
+  // Brings their pages into memory together.
+  void fetch_versions(std::span<const tree::VersionAddress> addresses) const;
   void collect_more_leaves(std::size_t limit);
   void note_if_dead();
   void pass_empty_leaf();
@@ -123,6 +126,8 @@ class Scan {
   std::optional<ScanRecord> record_;
   std::vector<Entry> entries_;
   std::vector<Walk> walks_;
+  std::vector<tree::VersionAddress> addresses_;  // What each walk reads first in this step.
+  std::string copied_;                           // Some of those versions.
   std::unique_ptr<tree::VersionLoans> version_loans_;
   Arena old_values_;
   std::string value_;

@@ -35,14 +35,11 @@ void SeenStoredTree::read_many(std::span<const std::string_view> keys, Arena& ar
   };
   for (std::size_t first = 0; first < keys.size(); first += kLookupsInFlight) {
     const auto group = keys.subspan(first, std::min(kLookupsInFlight, keys.size() - first));
-    const bool may_be_cached = rows.is_in_use();
-    for (std::size_t i = 0; may_be_cached && i < group.size(); ++i) {
-      rows.prefetch(id_, group[i]);
-    }
+    const std::uint64_t may_be_cached = rows.is_in_use() ? rows.sift(id_, group) : 0;
     absl::InlinedVector<std::string_view, kLookupsInFlight> sought;
     absl::InlinedVector<std::size_t, kLookupsInFlight> indexes;
     for (std::size_t i = 0; i < group.size(); ++i) {
-      if (may_be_cached &&
+      if ((may_be_cached >> i & 1) != 0 &&
           copy([&](tree::Forest&, TreeId id) { return rows.find(id, group[i], stamp, value); })) {
         give(first + i, view_.resolve(stamp, value));
       } else {

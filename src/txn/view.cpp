@@ -33,7 +33,7 @@ std::string_view read_version_or_copy(tree::Forest& forest, TxnId writer,
 
 }  // namespace
 
-bool View::sees(const Stamp& stamp) const {
+[[gnu::flatten]] bool View::sees(const Stamp& stamp) const {
   if (pin().snapshot().finished(stamp.writer)) {
     return true;
   }
@@ -52,7 +52,7 @@ bool View::sees(const Stamp& stamp) const {
 }
 
 // A young snapshot needs only the newest versions, and the base may be long gone from memory.
-bool View::may_use_base(const Stamp& stamp) const {
+[[gnu::flatten]] bool View::may_use_base(const Stamp& stamp) const {
   return stamp.base.address != tree::VersionAddress{} && !is_own(stamp) &&
          raw(stamp.writer) >= raw(snapshot().horizon()) + core_->options.old_snapshot_transactions;
 }
@@ -62,11 +62,11 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
   thread_local std::string spare;
   std::string buffer = std::exchange(spare, {});
   const absl::Cleanup gives_back = [&] { spare = std::move(buffer); };
-  tree::apply_delta(step_stamp_back(stamp, buffer, may_skip, nullptr), value);
+  tree::apply_delta(step_stamp_back(stamp, buffer, may_skip, nullptr, {}), value);
 }
 
 std::string_view View::step_stamp_back(Stamp& stamp, std::string& buffer, bool may_skip,
-                                       tree::VersionLoans* loans) const {
+                                       tree::VersionLoans* loans, std::string_view copy) const {
   if (may_skip && stamp.depth % 4 == 3) {  // A walk can be long, and a short one never looks.
     runtime::yield_point();
   }
@@ -77,11 +77,12 @@ std::string_view View::step_stamp_back(Stamp& stamp, std::string& buffer, bool m
   // Only a base is read on the chance that it helps.
   bool is_needed = !(may_skip && may_use_base(stamp));
   for (tree::VersionAddress address = is_needed ? stamp.previous : stamp.base.address;;) {
-    if (loans != nullptr && !loans->is_at_hand(address)) {
+    if (copy.empty() && loans != nullptr && !loans->is_at_hand(address)) {
       return {};
     }
     schedule_point("view.before_version");
-    std::string_view bytes = loans != nullptr ? loans->find(address) : "";
+    std::string_view bytes =
+        copy.empty() && loans != nullptr ? loans->find(address) : std::exchange(copy, {});
     const auto read = [&] {
       bytes = read_version_or_copy(core_->forest, stamp.writer, address, buffer);
     };

@@ -89,8 +89,9 @@ class [[nodiscard]] View {
   void step_back(tree::Stamp& stamp, std::string& value, bool may_skip) const;
   // Takes that step for the stamp alone, and returns the delta that takes it for the value. That
   // points into `buffer` or `loans`. Empty, with nothing changed, if `loans` must fetch first.
+  // `copy`, unless empty, has the version at first_read(), and the delta may point into it.
   std::string_view step_stamp_back(tree::Stamp& stamp, std::string& buffer, bool may_skip,
-                                   tree::VersionLoans* loans) const;
+                                   tree::VersionLoans* loans, std::string_view copy) const;
 
   Core* core_;
   const TxnId* own_id_;  // The transaction may get its ID after the view is made.

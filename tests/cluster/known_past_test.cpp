@@ -30,5 +30,17 @@ TEST(KnownPast, ATailFromAfterTheRecoveryIsAnOrdinaryOne) {
   EXPECT_FALSE(deposed.goes_beyond(successor));
 }
 
+TEST(KnownPast, ANodeThatIsOpeningIsAWitnessOnlyOfALogThatEndsCleanly) {
+  const auto saved_by = [](const ShutFolder& shut) {
+    return findings_of({{.opening = true, .shut = shut}}, 1).witnesses.at(0).saved;
+  };
+  const log::History history{{kFirstEpoch}, kLogStart + 150};
+  EXPECT_EQ(saved_by({ShutFolder::State::kSurveyed, history, history.end}),
+            (Tip{kFirstEpoch.epoch, history.end}));
+  EXPECT_EQ(saved_by({ShutFolder::State::kSurveyed, history, kLogStart + 100}), std::nullopt);
+  EXPECT_EQ(saved_by({ShutFolder::State::kUnknown}), std::nullopt);
+  EXPECT_EQ(saved_by({}), std::nullopt);
+}
+
 }  // namespace
 }  // namespace baton::cluster

@@ -160,8 +160,8 @@ TEST(Regions, CatchesAHandoverAtTheSavedPosition) {
 }
 
 // Answers from before the promotion reach the old region's nodes as they wake.
-std::string wake_after_a_promotion(World::Bug bug) {
-  Regions both(6, 2s);
+std::string wake_after_a_promotion(std::uint64_t seed, World::Bug bug) {
+  Regions both(seed, 2s);
   both.first.bug = bug;
   both.settle();
   both.first.weather.longest_delay = 100ms;
@@ -178,10 +178,14 @@ std::string wake_after_a_promotion(World::Bug bug) {
   return both.first.violation;
 }
 
+// Whether an answer is on its way at the right moment depends on the seed.
 TEST(Regions, ALeaseStartsWithItsQuestion) {
-  EXPECT_EQ(wake_after_a_promotion(World::Bug::kNone), "");
-  EXPECT_THAT(wake_after_a_promotion(World::Bug::kLeaseFromAnswer),
-              HasSubstr("writes beside the other region"));
+  std::string caught;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(wake_after_a_promotion(seed, World::Bug::kNone), "") << "seed " << seed;
+    caught += wake_after_a_promotion(seed, World::Bug::kLeaseFromAnswer);
+  }
+  EXPECT_THAT(caught, HasSubstr("writes beside the other region"));
 }
 
 TEST(Regions, AJumpOfTheClockDoesNotShortenTheWaitForTheLease) {
@@ -193,6 +197,95 @@ TEST(Regions, AJumpOfTheClockDoesNotShortenTheWaitForTheLease) {
   for (Machine& machine : both.second.machines) {
     machine.clock_jumps += 1h;
   }
+  EXPECT_TRUE(both.promote(both.second));
+  EXPECT_EQ(both.first.violation, "");
+}
+
+// With `is_told`, only the primary reaches the standby in between.
+void cut_again_after_reopening(bool is_told, bool fails_over) {
+  Regions both(8, 2s);
+  World& old = both.first;
+  ASSERT_TRUE(both.settle());
+  old.cut_off_from_partner();
+  ASSERT_TRUE(old.run_until([&] { return !old.has_writer(); }, 3s));
+  old.reopen();
+  ASSERT_TRUE(old.run_until([&] { return old.has_writer(); }, 1s));
+  ASSERT_TRUE(both.pass(1s));
+  old.cuts.clear();
+  ASSERT_TRUE(both.pass(is_told ? 0s : 2s));
+  for (const Machine& machine : old.machines) {
+    if (is_told && &machine != old.primary()) {
+      old.cuts.emplace(machine.address, both.second.etcd_address);
+    }
+  }
+  ASSERT_TRUE(both.pass(2s));
+  ASSERT_TRUE(both.second.etcd.record.region.is_leased);
+  old.cut_off_from_partner();
+  if (fails_over) {
+    old.kill(*old.primary());
+  }
+  both.second.force_promotion();
+  EXPECT_TRUE(both.promote(both.second));
+  both.pass(2 * kShutAfter);
+  EXPECT_EQ(old.violation, "");
+}
+
+TEST(Regions, AnOperatorsExcuseEndsOnceTheLeaseIsBack) { cut_again_after_reopening(false, false); }
+
+TEST(Regions, AlsoOnAVoterThatHasOnlyHeardOfThat) { cut_again_after_reopening(true, true); }
+
+// The standby is made anew with a shorter lease. One voter never reaches it.
+void force_after_shortening_the_lease(bool forgets, bool is_ever_read) {
+  Regions both(9, 60s);
+  World& old = both.first;
+  ASSERT_TRUE(both.settle());
+  old.cut_off_from_partner();
+  ASSERT_TRUE(both.pass(1s));
+  if (forgets) {
+    old.primary()->process->protocol.pair_with({});
+    ASSERT_TRUE(both.pass(1s));
+  }
+  both.second.etcd.record.region.lease_ms = 2000;
+  both.second.etcd.record.region.is_leased = false;
+  ++both.second.etcd.record.revision;
+  old.cuts.clear();
+  for (const Machine& machine : old.machines) {
+    if (!is_ever_read || &machine == &old.machines[old.primary() == old.machines.data() ? 1 : 0]) {
+      old.cuts.emplace(machine.address, both.second.etcd_address);
+    }
+  }
+  ASSERT_TRUE(both.pass(5s));
+  EXPECT_EQ(both.second.etcd.record.region.is_leased, is_ever_read);
+  old.cut_off_from_partner();
+  both.second.force_promotion();
+  EXPECT_TRUE(both.promote(both.second));
+  both.pass(5s);
+  EXPECT_EQ(old.violation, "");
+}
+
+TEST(Regions, NoLeaseOutlastsTheWaitOfTheNextStandby) {
+  for (const bool forgets : {false, true}) {
+    force_after_shortening_the_lease(forgets, true);
+  }
+}
+
+TEST(Regions, NorDoesThatCountOnALongerOne) { force_after_shortening_the_lease(false, false); }
+
+TEST(RegionGuard, AForgottenPartnersPromotionStopsNothing) {
+  Record paired{.revision = 1, .region = {.partner = {.name = "west"}}};
+  Record alone{.revision = 2};
+  RegionGuard guard;
+  guard.on_sighting({.region = {.turn = 1}}, {});
+  ASSERT_TRUE(guard.is_superseded(paired));
+  guard.on_record(paired, alone);
+  EXPECT_EQ(guard.following_partner(alone, {}), std::nullopt);
+}
+
+// As one has that led by itself, while the other was forced.
+TEST(Regions, AStandbysOwnNoteOfAHigherEpochDoesNotKeepItShut) {
+  Regions both(10);
+  both.second.etcd.note = {Epoch{500}, Lsn{1}};
+  ASSERT_TRUE(both.settle());
   EXPECT_TRUE(both.promote(both.second));
   EXPECT_EQ(both.first.violation, "");
 }

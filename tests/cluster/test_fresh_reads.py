@@ -99,3 +99,33 @@ def test_a_position_can_be_a_parameter(three, node):
             with pytest.raises(psycopg.Error) as refusal:
                 reader.execute("WAIT FOR LSN %s WITH (TIMEOUT '10ms')", [value])
             assert refusal.value.sqlstate == code
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT with_clause()", "SELECT in_sql()",
+    "SELECT set_config('baton.fresh_reads', 'on', true), plain()",
+    "DO 'BEGIN SET LOCAL baton.fresh_reads = on; PERFORM FROM t; END'"])
+def test_it_holds_when_a_running_statement_turns_it_on(three, statement):
+    body = f"RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN ({COUNT}); END'"
+    three.psql(f"CREATE FUNCTION plain() {body}; CREATE FUNCTION with_clause() {body} {FRESH};"
+               f"CREATE FUNCTION in_sql() RETURNS int LANGUAGE sql AS '{COUNT}' {FRESH}")
+    three.wait_for_replicas()
+    with three.connect(2) as reader:
+        reader.execute(statement)
+        reader.execute("SET baton.fresh_reads_timeout = '200ms'")
+        with both_paused(three, 0, 1), pytest.raises(
+                psycopg.errors.ObjectNotInPrerequisiteState, match="fresh read"):
+            reader.execute(statement)
+
+
+@pytest.mark.parametrize("kind, level", [("STABLE", "READ COMMITTED"),
+                                         ("VOLATILE", "REPEATABLE READ")])
+def test_a_function_cannot_turn_it_on_for_its_callers_snapshot(three, kind, level):
+    three.psql(f"CREATE FUNCTION f() RETURNS int {kind} LANGUAGE sql AS '{COUNT}' {FRESH}")
+    three.wait_for_replicas()
+    call = f"BEGIN ISOLATION LEVEL {level}; SELECT f(); COMMIT"
+    with three.connect() as primary, three.connect(2) as reader:
+        primary.execute(call)
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="baton.fresh_reads"):
+            reader.execute(call)
+        reader.execute(f"ROLLBACK; {FRESH}; {call}")

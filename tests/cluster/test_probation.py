@@ -7,7 +7,7 @@ import time
 
 import psycopg
 import pytest
-from etcd_faults import Etcd, says
+from etcd_faults import Detour, Etcd, says
 from harness import wait_until
 from lost_disks import begin_recover, make_durable_everywhere, recover, start, wipe
 from payers import Payers
@@ -250,6 +250,50 @@ def test_two_whose_pages_are_older_are_both_copied(old, build):
     copy_folder(old, 2, 1)
     upgrade(old, build, 0, 1, 2)
     assert [first_total(old, node) for node in (1, 2)] == [2, 2]
+
+
+def checkpoint_everywhere(cluster):
+    """So that after a restart they have one position to compare at, even without a primary."""
+    cluster.wait_for_replicas()
+    for node in range(3):
+        cluster.psql("CHECKPOINT", node)
+
+
+@contextlib.contextmanager
+def upgraded_with_proof_before_the_election(cluster, build, *wrong):
+    """The election goes on as the block begins, once these nodes know that they lack log."""
+    def has_proof(node):
+        said = (cluster.folder / f"node{node}.log").read_text()
+        return "this node's pages lack log" in said or "this node's rows differ" in said
+
+    with Detour(cluster) as detour:
+        upgrade(cluster, build, 0, 1, 2)
+        wait_until(lambda: all(map(has_proof, wrong)), "they know that their pages lack log")
+        assert not any(node["serving"] for node in cluster.status())
+        detour.holding = False
+        yield
+
+
+def test_two_whose_pages_are_older_keep_their_votes_until_the_third_has_won(old, build):
+    skip(old, 2, "UPDATE t SET n = 1")
+    copy_folder(old, 2, 1)
+    checkpoint_everywhere(old)
+    with upgraded_with_proof_before_the_election(old, build, 1, 2):
+        assert [first_total(old, node) for node in (1, 2, 0)] == [2, 2, 2]
+    assert sorted(set_aside(old)) == ["node1", "node2"]
+
+
+def test_one_that_has_proof_is_copied_though_the_winners_log_does_not_fit(old, build):
+    skip(old, 2, "INSERT INTO t SELECT generate_series(3, 9), 0")
+    checkpoint_everywhere(old)
+    before = old.status()[0]["durable"]
+    with contextlib.closing(old.connect(0)) as session:
+        old.kill(1, 2)
+        session.pgconn.send_query(b"UPDATE t SET n = 1 WHERE id = 9")
+        wait_until(lambda: old.status()[0]["durable"] != before, "node0 has the change")
+        with upgraded_with_proof_before_the_election(old, build, 2):
+            assert first_total(old, 2) == first_total(old, 0)
+    assert set_aside(old) == ["node2"]
 
 
 def test_a_third_that_was_away_keeps_its_data_and_holds_up_no_failover(old, build):

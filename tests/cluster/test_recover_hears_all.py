@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+import threading
 import time
 
 import psycopg
@@ -181,6 +182,32 @@ def test_a_new_record_remembers_a_replica_that_is_down(only_on_node3):
     start(cluster, 3)
     assert command.wait() == 0
     assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_a_node_that_is_still_enrolling_gives_its_log(only_on_node3):
+    class SlowOnceEnrolled(Detour):
+        def deliver(self, path, body):
+            answer = super().deliver(path, body)
+            if self.writes("members/node3", body):
+                may_answer.wait()
+            return answer
+
+    cluster, may_answer = only_on_node3, threading.Event()
+    cluster.kill(3)
+    Etcd(cluster).lose_data()
+    start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "run baton recover")
+    recover(cluster, VOTERS)
+    command = begin_recover(cluster, "node2")
+    assert "node3" in command.stderr.readline()
+    with SlowOnceEnrolled(cluster):
+        cluster.start_node(3)
+        assert "is taking its log" in command.stderr.readline()
+        time.sleep(1)  # The fault: etcd is slow to answer it.
+        may_answer.set()
+        assert command.wait() == 0
+        assert cluster.rows("TABLE t") == [(1,)]
+    assert "a copy" not in command.stderr.read()
 
 
 def test_a_crash_just_after_a_fetch_hides_no_loss(start_cluster):

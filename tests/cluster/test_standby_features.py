@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
-from test_backup import MARKS, mark, restore, vault  # noqa: F401
+from test_backup import MARKS, Vault, mark, restore, vault  # noqa: F401
 from test_rolling_upgrade import install, raise_version
 from test_standby import (add_row, check_equal, pair_with, promote, regions,  # noqa: F401
                           wait_until_following)
@@ -80,3 +80,32 @@ def test_it_waits_for_cluster_version_6(start_cluster, build, baton, tmp_path):
         standby = starting.result()
     add_row(source)
     check_equal(source, standby)
+
+
+def test_a_standby_that_archives_takes_the_backups(regions, vault, restore):  # noqa: F811
+    source, standby = regions
+    source.psql("CREATE TABLE marks (n int)")
+    vault.receive_from(standby, "backup_interval = '1d'")
+    wait_until(lambda: any("backed up" in log.read_text()
+                           for log in standby.folder.glob("node*.log")), "it has taken one")
+    mark(source, 1)
+    taken = Vault(vault.baton, vault.folder.with_name("by_hand"))
+    taken.run("take", "--dir", standby.folder)
+    vault.wait_for(source)
+    assert restore().rows(MARKS) == [(1,)]
+
+
+def test_its_borrowing_replicas_keep_their_places(cluster, pair_with):  # noqa: F811
+    standby = pair_with(cluster, "--borrowing-replicas=3")
+
+    def connections():
+        return [(standby.folder / f"node{node}.log").read_text().count("info: following")
+                for node in (3, 4, 5)]
+
+    def stay():
+        before = connections()
+        time.sleep(2)  # A guest asks again five times a second.
+        return connections() == before
+    wait_until(stay, "none of them connects again")
+    wait_until_following(standby)
+    assert not any("/" in node["upstream"] for node in standby.status()[3:])

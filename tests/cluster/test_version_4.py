@@ -243,6 +243,20 @@ def test_a_stale_key_takes_no_duplicate_before_its_turn(start_cluster, build, ba
     assert cluster.rows("SELECT v FROM slugs") == [("sam",)]
 
 
+@pytest.mark.parametrize("program", ["baton-0.5.0", "baton"])
+def test_the_raise_finds_a_duplicate_that_a_stale_key_took(start_cluster, build, baton, program):
+    cluster = roll_with_a_stale_key(start_cluster, build)
+    change_program(cluster, build / program)
+    cluster.psql(r"INSERT INTO slugs VALUES ('sam', '\x17f')")
+    change_program(cluster, build / "baton")
+    raise_version(cluster, baton, 6)
+    wait_until(lambda: cluster.rows(WAITING) == [("slugs",)], "all is compared")
+    with cluster.connect() as session, pytest.raises(psycopg.errors.UniqueViolation):
+        session.execute("""ALTER TABLE slugs DROP s,
+                           ADD s text GENERATED ALWAYS AS (cut(v, p)) STORED UNIQUE""")
+    assert cluster.rows("SELECT v FROM slugs") == [("sam",), ("sam",)]
+
+
 def test_going_back_finds_what_is_in_doubt_as_it_was(start_cluster, build, baton):
     cluster = start_at_version_4(start_cluster, build, "baton-0.5.0", """
         CREATE TABLE rates AS SELECT 2 AS r; CREATE SCHEMA app;

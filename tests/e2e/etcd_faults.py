@@ -69,7 +69,7 @@ class Detour:
         self.files = {file: file.read_text() for file in cluster.folder.glob("node*.toml")}
         settings = tomllib.loads(self.files[cluster.folder / "node0.toml"])["cluster"]
         self.url, = settings["etcd"]
-        self.record = base64.b64encode(f"/baton/{settings['name']}/record".encode()).decode()
+        self.prefix = f"/baton/{settings['name']}/"
         tls = {name: cluster.folder / file for name, file in settings["etcd_tls"].items()}
         self.tls = ssl.create_default_context(cafile=tls["authority"])
         self.tls.load_cert_chain(tls["certificate"], tls["key"])
@@ -81,7 +81,7 @@ class Detour:
             def do_POST(self):
                 with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
                     body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-                    if detour.holding and detour.writes_record(body):
+                    if detour.holding and detour.writes("record", body):
                         detour.held.append((self.path, body))
                         return
                     status, answer = detour.deliver(self.path, body)
@@ -102,8 +102,9 @@ class Detour:
         self.server.shutdown()
         self.server.server_close()
 
-    def writes_record(self, body):
-        return any(step.get("request_put", {}).get("key") == self.record
+    def writes(self, key, body):
+        encoded = base64.b64encode((self.prefix + key).encode()).decode()
+        return any(step.get("request_put", {}).get("key") == encoded
                    for step in body.get("success", []))
 
     def deliver(self, path, body):

@@ -80,3 +80,13 @@ def test_a_table_keeps_the_row_order_that_it_chose(standalone, target, choose):
     for table in ("history", "lookups"):
         assert target.rows(f"TABLE {table}") == standalone.rows(f"TABLE {table}")
     assert target.rows("TABLE history") != target.rows("TABLE lookups")
+
+
+def test_so_do_an_empty_one_and_a_materialized_view(standalone, target, choose):
+    standalone.psql("""
+        CREATE TABLE history (id uuid PRIMARY KEY, at timestamptz); CREATE INDEX ON history (at);
+        CREATE TABLE lookups (id uuid PRIMARY KEY);
+        CREATE MATERIALIZED VIEW recent WITH (row_order = insertion) AS TABLE history""")
+    choose("-t", "history", "-t", "lookups", "-t", "recent")
+    assert target.rows("""SELECT relname FROM pg_class WHERE reloptions = '{row_order=insertion}'
+                          ORDER BY 1""") == [("history",), ("recent",)]

@@ -146,6 +146,8 @@ def test_they_and_their_roles_wait_for_cluster_version_6(start_cluster, build, b
     with cluster.connect() as session:
         for refused in (grant, "SELECT baton_keep_snapshot('a', '1 hour')",
                         "CREATE VIEW v AS TABLE baton_snapshots",
+                        "CREATE VIEW v AS SELECT (NULL::baton_snapshots).name",
+                        "CREATE FUNCTION f(baton_snapshots) RETURNS int LANGUAGE sql AS 'SELECT 1'",
                         "CREATE VIEW v AS SELECT baton_snapshot_at(now())",
                         "CREATE VIEW v AS SELECT * FROM baton_keep_snapshot('a', '1 hour')",
                         "CREATE TABLE t (a text DEFAULT baton_snapshot_at(now()))"):

@@ -106,4 +106,4 @@ def test_a_night_whose_primary_is_killed_has_every_answer_right(build, tmp_path)
                    check=True, timeout=900)
     [run] = json.loads(figures.read_text())["runs"]
     assert run["writes"]["payments"] > 0 and run["dump"]["passes"] >= 1
-    assert any("replies were lost" in answer["claim"] for answer in run["answers"])
+    assert any("before the kill is stored once" in answer["claim"] for answer in run["answers"])

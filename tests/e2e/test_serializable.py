@@ -1,11 +1,14 @@
 """Each way to read is validated, and no further than it went. Hot rows cost no 40001."""
 
+import contextlib
 import random
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from harness import wait_until
 from psycopg.errors import SerializationFailure
+from publishers import subscribe
 
 SCHEMA = """
 CREATE TABLE log (note text);
@@ -240,3 +243,24 @@ def test_a_limit_across_rows_holds_on_every_node(cluster):
             if node != cluster.primary():
                 with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
                     session.execute("INSERT INTO payment VALUES (0, 0)")
+
+
+def test_a_subscriptions_change_conflicts(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    table = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE log (note text);"
+    source.psql(f"{table} CREATE PUBLICATION p FOR TABLE t")
+    standalone.psql(table)
+    subscribe(standalone, source)
+
+    def send(key):
+        source.psql(f"INSERT INTO t VALUES ({key})")
+        wait_until(lambda: standalone.rows(f"SELECT FROM t WHERE id = {key}"), "it arrives")
+
+    send(0)
+    with standalone.connect() as reader:
+        for key, outcome in (1, contextlib.nullcontext()), (2, pytest.raises(SerializationFailure)):
+            reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO log VALUES ('');"
+                           "SELECT FROM t WHERE id = 2")
+            send(key)
+            with outcome:
+                reader.execute("COMMIT")

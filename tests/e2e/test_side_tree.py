@@ -79,7 +79,6 @@ def test_existing_rows_move_unnoticed_through_a_failover(cluster):
     assert cluster.rows(same) == before
 
 
-@needs_own_mounts
 def test_a_move_refuses_nobody_a_lock(standalone):
     standalone.psql(f"""CREATE TABLE t (id int PRIMARY KEY, body text);
                         ALTER TABLE t ALTER body SET STORAGE MAIN;
@@ -94,6 +93,7 @@ def test_a_move_refuses_nobody_a_lock(standalone):
         wait_until(has_moved, "the values lie apart")
 
 
+@needs_own_mounts
 def test_a_move_waits_for_ample_room(start_cluster):
     node = start_cluster(replicas=0)
     folder = move_to_small_disk(node, 0, megabytes=1200)

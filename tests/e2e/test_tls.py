@@ -181,3 +181,14 @@ def test_a_password_in_a_connection_string_is_erased_from_the_arguments(build, c
 def test_init_refuses_a_mistake_and_writes_nothing(baton, tmp_path, nodes, complaint):
     assert complaint in baton("init", "--dir", tmp_path / "new", *nodes).stderr
     assert not (tmp_path / "new").exists()
+
+
+@pytest.mark.parametrize("options", [[], ["--tls"]])
+def test_a_client_that_reads_late_gets_a_long_copy_whole(start_cluster, options):
+    node = start_cluster(replicas=0, options=options)
+    query = "COPY (SELECT n, repeat('x', n % 200) FROM generate_series(1, 300000) n) TO STDOUT"
+    with node.connect() as session, session.cursor().copy(query) as rows:
+        wait_until(lambda: node.rows("SELECT FROM pg_stat_activity WHERE query LIKE 'COPY%' "
+                                     "AND wait_event = 'ClientWrite'"), "the socket to fill")
+        whole = b"".join(b"%d\t%s\n" % (n, b"x" * (n % 200)) for n in range(1, 300001))
+        assert b"".join(rows) == whole

@@ -3,11 +3,13 @@
 
 A sample has the same rows in each form: a standalone node's folder and a cluster with page servers
 as a crash left them, a dump, a backup with archived log, and an encrypted incremental backup.
+A second folder and dump have the layouts of cluster version 6, stored queues and a kept snapshot.
 Beside those are queries, with this build's answers. Its passwords and keys are no secret.
 """
 
 import argparse
 import contextlib
+import os
 import secrets
 import shutil
 import sys
@@ -16,6 +18,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 HERE = Path(__file__).absolute().parent
 sys.path[:0] = [str(HERE.parents[1] / "bench"), str(HERE.parent / "e2e")]
@@ -47,9 +50,10 @@ def running(cluster: LocalCluster) -> Iterator[LocalCluster]:
         cluster.stop()
 
 
-def crash(cluster: LocalCluster) -> None:
+def crash(cluster: LocalCluster,
+          during: str = "UPDATE books.accounts SET balance = 0; DELETE FROM kinds") -> None:
     unfinished = cluster.connect()
-    unfinished.execute("BEGIN; UPDATE books.accounts SET balance = 0; DELETE FROM kinds")
+    unfinished.execute(f"BEGIN; {during}")
     cluster.psql("CREATE TABLE last (n int)")  # Its commit takes those changes to disk.
     cluster.kill(*range(len(cluster.status())))
 
@@ -64,6 +68,21 @@ def make_folder_and_dump(program: Path, scratch: Path, sample: Path) -> None:
         crash(node)
     shutil.copytree(scratch / "dump", sample / "dump")
     pack(node.folder, sample / "folder.tar.xz")
+
+
+@mock.patch.dict(os.environ, BATON_DEBUG_EVICTION="1", BATON_DEBUG_SPILLING="1")
+def make_layouts(program: Path, scratch: Path, sample: Path) -> None:
+    with running(LocalCluster(program, scratch / "layouts", 0, ["--memory=64MB"])) as node:
+        node.psql((HERE / "layouts.sql").read_text())
+        assert node.rows("SELECT FROM baton_counters"
+                         " WHERE name = 'stored_queue_bytes_written' AND value > 0")
+        node.psql("CHECKPOINT")
+        shutil.copy(HERE / "read_layouts.sql", sample)
+        (sample / "read_layouts.out").write_text(answer(node, "read_layouts"))
+        node.run(program, "dump", "-f", scratch / "layouts_dump")
+        crash(node, during="UPDATE apart SET note = note || '!'; DELETE FROM as_they_came")
+    pack(node.folder, sample / "layouts.tar.xz")
+    pack(scratch / "layouts_dump", sample / "layouts_dump.tar.xz")
 
 
 def make_page_servers(program: Path, scratch: Path, sample: Path) -> None:
@@ -123,7 +142,7 @@ def main() -> None:
     sample = HERE / "samples" / options.version
     sample.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as scratch:
-        for make in (make_folder_and_dump, make_page_servers, make_backups,
+        for make in (make_folder_and_dump, make_layouts, make_page_servers, make_backups,
                      make_incremental_backup):
             make(options.build / "baton", Path(scratch), sample)
 

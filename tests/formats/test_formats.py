@@ -4,6 +4,7 @@ import re
 import tarfile
 from pathlib import Path
 
+import psycopg
 import pytest
 from driver.processes import run
 
@@ -49,6 +50,32 @@ def test_a_folder_recovers_and_gives_the_same_answers(sample, start_cluster, tmp
 def test_a_dump_restores_and_gives_the_same_answers(sample, standalone):
     standalone.run(standalone.program, "restore", "-f", sample / "dump")
     assert_answers(standalone, sample, "read_data")
+
+
+@each_sample_with("layouts.tar.xz")
+def test_the_newer_layouts_recover(sample, start_cluster, tmp_path):
+    unpack(sample / "layouts.tar.xz", tmp_path / "cluster0")
+    node = start_cluster(replicas=0)
+    assert_answers(node, sample, "read_layouts")
+    assert node.rows("SHOW transaction_isolation") == [("repeatable read",)]
+
+    # A snapshot cannot be kept for as long as a sample is. After that, its end must be known.
+    with node.connect() as past:
+        try:
+            past.execute("BEGIN READ ONLY; SET TRANSACTION SNAPSHOT 'before'")
+        except psycopg.errors.UndefinedObject as error:
+            assert "expired" in error.diag.message_detail
+        else:
+            assert past.execute("SELECT count(*), sum(balance), (SELECT count(*) FROM as_they_came)"
+                                " FROM apart WHERE note = repeat(md5(id::text), 3)"
+                                ).fetchall() == [(3000, 100 * sum(range(3001)), 4000)]
+
+
+@each_sample_with("layouts_dump.tar.xz")
+def test_a_dump_keeps_the_newer_layouts(sample, standalone, tmp_path):
+    unpack(sample / "layouts_dump.tar.xz", tmp_path / "dump")
+    standalone.run(standalone.program, "restore", "-f", tmp_path / "dump")
+    assert_answers(standalone, sample, "read_layouts")
 
 
 @each_sample_with("page_servers.tar.xz")

@@ -41,7 +41,8 @@ def test_promises_hold_through_faults(build, tmp_path, seed, faults):
                    "write ok, by_copy", "write ok, under_a_deferred_key", "write failed 23503",
                    "name ok, keep_snapshot", "name ok, drop_snapshot", "imports by name",
                    "fresh views", "write ok, serializably", "cell ok, only_mark",
-                   "cell ok, read_and_mark", "serializable reads by whole table",
+                   "cell ok, read_and_mark", "cell ok, overtake",
+                   "serializable reads by whole table",
                    *(f"fault {fault}" for fault in faults.split(","))]:
         assert counts[wanted] > 0, wanted
 

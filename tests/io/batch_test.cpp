@@ -30,6 +30,7 @@ class PlainFile final : public Target {
       : descriptor_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRWXU)) {}
 
   int descriptor() const override { return hung ? -1 : descriptor_.get(); }
+  bool can_read_sectors() const override { return takes_sectors; }
   bool is_ready_to_read() override { return !hung; }
   void read(std::uint64_t offset, std::span<char> blocks) override {
     longest_read = std::max(longest_read.load(), blocks.size());
@@ -41,6 +42,7 @@ class PlainFile final : public Target {
     EXPECT_EQ(pwrite(descriptor(), blocks.data(), blocks.size(), offset), std::ssize(blocks));
   }
 
+  bool takes_sectors = false;
   std::atomic<bool> hung = false;
   std::atomic<std::size_t> longest_read = 0;  // Of those that the kernel's queue did not make.
 
@@ -102,6 +104,16 @@ TEST_P(Batch, FibersAndThreadsGetEachReadOnceAndRight) {
   }
   std::jthread([&] { expect_right_bytes(kFibers); }).join();
   finished.wait();
+}
+
+TEST_P(Batch, AFileThatTakesSectorsIsReadNoFurtherThanThose) {
+  file_.takes_sectors = true;
+  std::jthread([&] {
+    Reads({{&file_, 7 * kSectorBytes + 1, 2 * kSectorBytes}}, Need::kNow, [](auto, auto) {
+    }).wait(Interruptible::kNo);
+    EXPECT_EQ(file_.longest_read, GetParam() == Queue::Interface::kBlocking ? 3 * kSectorBytes : 0);
+    expect_right_bytes(1);
+  }).join();
 }
 
 TEST_P(Batch, AWorkerThatScansComesToReadLongRuns) {

@@ -15,7 +15,8 @@ struct Repaired {
 };
 
 // A minute, on a disk that has so many units a second to spare, and could do a million.
-Repaired repair_with_room_for(double spare) {
+// The suffering that it counts is the repair's doing, unlike the hiccups.
+Repaired repair_with_room_for(double spare, Duration between_hiccups = 0s) {
   constexpr double kFloor = 400;
   constexpr int kBatch = 4;
   const Deadline start = Clock::now();
@@ -24,7 +25,9 @@ Repaired repair_with_room_for(double spare) {
   Duration suffering{};
   for (Deadline now = start; now < start + 1min; units += kBatch) {
     const bool suffers = pace.rate() > spare;
-    const Deadline next = std::max(pace.next_turn(kBatch, suffers, now), now + kBatch * 1us);
+    const bool hiccups = between_hiccups > 0s && (now - start) % between_hiccups < 150ms;
+    const Deadline next =
+        std::max(pace.next_turn(kBatch, suffers || hiccups, now), now + kBatch * 1us);
     suffering += suffers ? next - now : 0s;
     now = next;
   }
@@ -39,6 +42,29 @@ TEST(RepairPace, TakesMostOfWhatIsSpareAndSeldomMore) {
     EXPECT_GT(repaired.rate, spare * 0.7);
     EXPECT_LT(repaired.rate, spare);
     EXPECT_LT(repaired.share_of_suffering, 0.05);
+  }
+}
+
+TEST(RepairPace, IsNotKeptAtItsFloorByHiccupsThatItDoesNotCause) {
+  for (const Duration between : {500ms, 1000ms, 2000ms}) {
+    const Repaired repaired = repair_with_room_for(8000, between);
+    EXPECT_GT(repaired.rate, 2500) << between / 1ms;
+    EXPECT_LT(repaired.share_of_suffering, 0.1) << between / 1ms;
+  }
+}
+
+TEST(RepairPace, SeldomTriesMoreWhereLittleMoreThanItsFloorIsSpare) {
+  EXPECT_LT(repair_with_room_for(450).share_of_suffering, 0.06);
+}
+
+TEST(RepairPace, ThatClimbsGentlyOvershootsByATwentiethAtMost) {
+  const Deadline start = Clock::now();
+  RepairPace pace(400, 800, start, RepairPace::Climb::kGentle);
+  for (Deadline now = start; pace.rate() < 20'000;) {
+    ASSERT_LT(now, start + 10s);
+    const double before = pace.rate();
+    now = pace.next_turn(4, false, now);
+    ASSERT_LT(pace.rate(), before * 1.051);
   }
 }
 

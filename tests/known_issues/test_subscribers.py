@@ -112,3 +112,18 @@ def test_a_copy_passes_a_row_that_was_written_here(batons):
     assert Pair(batons.there, batons.here).follows("back")
     batons.here.psql(ENABLE)
     batons.should_follow()
+
+
+@known_issue("`copy_again` leaves a table empty for as long as its copy fails on a row")
+def test_a_copy_that_fails_keeps_the_old_rows(batons):
+    batons.both(TABLE)
+    batons.there.psql(ROW)
+    batons.follow()
+    batons.here.psql("ALTER TABLE t ADD CHECK (n > 0)")
+    batons.there.psql("INSERT INTO t VALUES (2, -2)")
+    assert not batons.follows()
+    batons.copy_again()
+    failed = "SELECT FROM baton_subscriptions WHERE error_context LIKE '%first copy%'"
+    wait_until(lambda: batons.here.rows(failed), "the copy has failed")
+    with bug():
+        assert batons.here.rows("TABLE t") == [(1, 1)]

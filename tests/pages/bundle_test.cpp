@@ -376,6 +376,23 @@ TEST_F(PooledBundles, QueuesWithLittleMemoryAreSpilledAndNotMerged) {
   EXPECT_GT(storage().tally().queues_read, 0U);
 }
 
+TEST_F(PooledBundles, TheQueuesOfPagesThatOftenMissAreNotSpilled) {
+  constexpr PageId kOften{800};
+  open(3000);
+  for (std::uint64_t count = 1; count < 5; ++count) {
+    for (int misses = 0; misses < 250; ++misses) {
+      storage().pool().release(kOften);
+      ASSERT_EQ(counters_->count(kOften), count);
+    }
+    queue_for_all(count);
+  }
+  EXPECT_GT(storage().tally().bundle_bytes_written, 0U);
+  const std::uint64_t before = storage().tally().queues_read;
+  EXPECT_EQ(counters_->count(kOften), 5U);
+  EXPECT_EQ(storage().tally().queues_read, before);
+  expect_all(5);
+}
+
 TEST_F(PooledBundles, NoneIsMadeBeforeTheClustersVersionAllowsIt) {
   options_.spilling = Spilling::kAtRandom;
   open(3000, log::Log::Replicas::kSynchronous);

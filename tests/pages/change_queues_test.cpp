@@ -88,7 +88,9 @@ TEST_P(ExtraChunks, AreGivenBackWhileQueuesRemain) {
   for (std::size_t page = 0; page < kPages; ++page) {
     chunks.fit_to(kPages);
     ASSERT_TRUE(is_forced || chunks.fullness() < 0.97);
-    if (page / ChangeQueues::kGroupPages % 3 != 0) {
+    // A whole group keeps its extra chunks in use. Others keep only some of their queues.
+    const std::size_t kind = page / ChangeQueues::kGroupPages % 6;
+    if (kind != 0 && (kind > 2 || page % 2 != 0)) {
       queues.clear(page);
       lists[page].clear();
     }

@@ -106,19 +106,27 @@ TEST(Checkpoint, KeepsUpWithPagesThatNeverStopChangingAndReusesTheirSpace) {
   EXPECT_LE(disk.bytes_in("/node/pages"), 32 * kPageBytes);
 }
 
-TEST(Checkpoint, OfALargeCacheGivesWayToSlowSyncsButStillComes) {
+// Makes the node's syncs count as slow for the next minute.
+void crowd() {
   using namespace std::chrono_literals;
   io::DiskBudget& budget = io::DiskBudget::of_this_node();
   budget.note_any_sync(1us, Clock::now());
-  const auto crowd = [&] {
-    for (int sync = 0; sync < 20; ++sync) {
-      budget.note_any_sync(20ms, after(1min + sync * 20ms));
-    }
-  };
-  SimDisk disk;
+  for (int sync = 0; sync < 20; ++sync) {
+    budget.note_any_sync(20ms, after(1min + sync * 20ms));
+  }
+}
+
+StorageOptions large_cache(SimDisk& disk) {
   StorageOptions options = tiny_storage(disk);
   options.memory_bytes = 2ULL << 30;
   options.checkpoint_log_bytes = 1 << 30;
+  return options;
+}
+
+TEST(Checkpoint, OfALargeCacheGivesWayToSlowSyncsButStillComes) {
+  using namespace std::chrono_literals;
+  SimDisk disk;
+  StorageOptions options = large_cache(disk);
   options.checkpoint_time = 400ms;
   Counters counters(options);
   const Lsn start = counters.storage.last_checkpoint().redo;
@@ -130,6 +138,35 @@ TEST(Checkpoint, OfALargeCacheGivesWayToSlowSyncsButStillComes) {
     return counters.storage.last_checkpoint().redo > start;
   }));
   EXPECT_GT(Clock::now() - began, 700ms);
+}
+
+TEST(Checkpoint, OfANodeThatCommitsWaitForLeavesNoMoreLogForSlowSyncs) {
+  constexpr int kSteps = 8;
+  constexpr std::uint64_t kStepBytes = 9 << 20;  // Just over an eighth of its turn.
+  SimDisk disk;
+  StorageOptions options = large_cache(disk);
+  options.checkpoint_time = std::chrono::hours(1);
+  options.log_segment_bytes = 16 << 20;
+  std::atomic<int> notes = 0;
+  Counters counters(options);
+  counters.lead();
+  Storage& storage = counters.storage;
+  log::Log& log = storage.log();
+  storage.stop_checkpoints();
+  const Lsn start = storage.last_checkpoint().redo;
+  storage.start_checkpoints([&] {
+    ++notes;
+    return Checkpoint{log.appended(), "state"};
+  });
+  const std::string filler(64 << 10, 'f');
+  for (int step = 0; step < kSteps; ++step) {
+    ASSERT_TRUE(eventually([&] { return notes > step; }));
+    for (const Lsn end = log.appended() + kStepBytes; log.appended() < end; crowd()) {
+      log.wait_saved(log.append(log::RecordType::kChanges, filler), kNever, kUninterrupted);
+    }
+  }
+  EXPECT_TRUE(eventually([&] { return storage.last_checkpoint().redo > start; }));
+  storage.stop_checkpoints();
 }
 
 TEST(Checkpoint, ComesSoonerWhenChangedPagesAreEvicted) {

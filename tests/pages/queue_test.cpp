@@ -124,10 +124,11 @@ class StoredQueues : public testing::Test {
     write(1);
   }
 
-  void write(std::uint64_t count) {
+  void write(std::uint64_t count) { write(store_, count); }
+  static void write(LocalStore& store, std::uint64_t count) {
     std::string image;
     ByteWriter(image).fixed(count).fixed(kPage).bytes(page_body(kPage, count));
-    store_.write(std::array{PageImage{kPage, image.data()}});
+    store.write(std::array{PageImage{kPage, image.data()}});
   }
   void queue(std::uint64_t count) { queue(store_, count); }
   static void queue(LocalStore& store, std::uint64_t count) {
@@ -143,8 +144,11 @@ class StoredQueues : public testing::Test {
   std::uint64_t count_after_crash() {
     const auto after_cut = disk_.after_power_cut(0);
     BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
+    return count_in(reopened);
+  }
+  static std::uint64_t count_in(LocalStore& store) {
     std::string page(kPageBytes, 'x');
-    reopened.read(kPage, page.data());
+    store.read(kPage, page.data());
     return load<std::uint64_t>(&page[kPageHeaderBytes]);
   }
 
@@ -172,6 +176,17 @@ TEST_F(StoredQueues, RecoveryDoesNotQueueAgainWhatTheJournalHas) {
     queue(reopened, count);
   }
   EXPECT_EQ(reopened.tree_slices()[0]->queued().bytes, bytes / 2 * 3);
+}
+
+// Its queue goes when it is written, so what the journal had must then be queued again.
+TEST_F(StoredQueues, RecoveryQueuesAgainForAPageThatItHasWrittenAfresh) {
+  queue(2);
+  ASSERT_TRUE(store_.commit({.redo = Lsn{1}}, [] { return true; }));
+  const auto after_cut = disk_.after_power_cut(0);
+  BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
+  write(reopened, 1);
+  queue(reopened, 2);
+  EXPECT_EQ(count_in(reopened), 2U);
 }
 
 // Recovery makes a page afresh where the log does, and so can write an older one than was stored.

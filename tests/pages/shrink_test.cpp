@@ -2,7 +2,11 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
+#include <random>
+
 #include "io/waiting_disk.h"
+#include "pages/changes.h"
 #include "pages/counters.h"
 
 namespace baton::pages {
@@ -105,6 +109,27 @@ TEST_F(Shrink, AFullDiskGetsBackGapsThatWouldOtherwiseBeKept) {
   shrink([] {});
   expect_pages(store_);
   EXPECT_LT(disk_.bytes_in("/node/pages"), before / 100 * 94);
+}
+
+// Only a commit frees blocks, so one that waited for room would keep it from ever coming back.
+TEST_F(Shrink, ACommitDoesNotWaitForAJournalWhoseRoomHasJustBeenTaken) {
+  shrink([] {});
+  std::minstd_rand random(1);
+  for (std::uint64_t page = 9; page < kPages; page += 10) {
+    std::string change(8000, '\0');
+    std::ranges::generate(change, [&] { return static_cast<char>(random()); });
+    std::string list;
+    add_change(Lsn{++position_}, change, list);
+    ASSERT_TRUE(store_.queue_anyway(PageId{page}, list));
+  }
+  free_bytes_ = 3 * io::kMarginBytes;
+  measured_.measure_free(0);
+  free_bytes_ = 0;
+  auto is_whole =
+      std::async(std::launch::async, [&] { return store_.commit({}, [] { return true; }); });
+  EXPECT_EQ(is_whole.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  free_bytes_ = io::Disk::kEndlessBytes;
+  EXPECT_FALSE(is_whole.get());
 }
 
 TEST_F(Shrink, APageThatIsWrittenWhileItMovesKeepsTheWrite) {

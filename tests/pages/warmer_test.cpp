@@ -29,5 +29,34 @@ TEST(Warmer, APageServerReadsItsTreePagesAfterAStart) {
   EXPECT_EQ(counters.storage.tally().misses, kPages);
 }
 
+TEST(Warmer, ANodeThatStartsWithQueuedChangesReadsItsHotPages) {
+  constexpr PageId kHot{1};
+  constexpr PageId kQueued{2};
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.memory_bytes = 256 << 20;
+  options.remembers_hot_pages = true;
+  {
+    Counters counters(options);
+    counters.lead();
+    counters.add(kHot, kQueued);
+    ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
+    const Lsn position = counters.add(PageId{3}, PageId{4});
+    std::string change;
+    ByteWriter(change).fixed(kQueued);
+    ASSERT_TRUE(counters.storage.log().wait_saved(position, kNever, kUninterrupted));
+    counters.storage.pool().release(kQueued);
+    ASSERT_TRUE(counters.storage.pool().defer(kQueued, position, change));
+    ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
+  }
+  HotPageFiles(disk, options.dir).write(0, {.stretches = 1, .hot = {kHot}});
+  Counters counters(options);
+  counters.lead();
+  counters.storage.warmer().start();
+  ASSERT_TRUE(eventually([&] { return !counters.storage.warmer().is_reloading(); }));
+  EXPECT_TRUE(counters.storage.pool().is_cached(kHot));
+  EXPECT_EQ(counters.count(kQueued), 2);
+}
+
 }  // namespace
 }  // namespace baton::pages

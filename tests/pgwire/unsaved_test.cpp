@@ -84,6 +84,18 @@ TEST_F(Unsaved, CopiedRowsAreWithheld) {
   EXPECT_EQ(replies_before_stop("COPY a TO STDOUT"), "E(57P01) (closed)");
 }
 
+TEST_F(Unsaved, SoIsALongRowAfterOthersHaveLeft) {
+  next->exchange(query("ROLLBACK"));
+  RawClient reader(TestServer::conninfo_of(server) + " options=-clock_timeout=100");
+  reader.exchange(query("BEGIN"));
+  const std::string replies = reader.exchange(
+      query("COPY (SELECT repeat('x', 70000) UNION ALL SELECT repeat(balance::text, 35000) "
+            "FROM (SELECT balance FROM a FOR UPDATE) a) TO STDOUT"));
+  EXPECT_TRUE(replies.starts_with("H d(xxx")) << replies.substr(0, 40);
+  EXPECT_EQ(replies.find("777"), std::string::npos);
+  EXPECT_TRUE(replies.ends_with("E(55P03) Z(E)"));
+}
+
 TEST_F(Unsaved, AValueInAReportedSettingIsWithheld) {
   const std::string sql =
       "UPDATE a SET balance = length(set_config('application_name', balance::text, true)) "

@@ -12,6 +12,7 @@
 
 #include "runtime/lock_holders.h"
 #include "runtime/sync.h"
+#include "runtime/thread.h"
 
 namespace baton::runtime {
 namespace {
@@ -56,6 +57,31 @@ TEST(Scheduler, PinsWorkersApartAndNotTheThreadsThatTheyStart) {
     release.advance(1);
   }
   EXPECT_EQ(cores[0] == cores[1], all == 1);
+}
+
+TEST(Scheduler, OtherThreadsLeaveReservedCoresAloneIfEnoughRemain) {
+  const unsigned all = allowed_cores();
+  const auto cores_of_new_thread = [](unsigned reserved) {
+    reserve_cores_for_pinned(reserved);
+    cpu_set_t cores;
+    std::jthread([&] {
+      describe_thread("other");
+      sched_getaffinity(0, sizeof cores, &cores);
+    }).join();
+    reserve_cores_for_pinned(0);
+    return cores;
+  };
+  cpu_set_t cores = cores_of_new_thread(all - 1);
+  EXPECT_EQ(CPU_COUNT(&cores), all);
+
+  cores = cores_of_new_thread(1);
+  EXPECT_EQ(CPU_COUNT(&cores), all >= 3 ? all - 1 : all);
+  std::jthread([&] {
+    pin_thread(0);
+    EXPECT_EQ(CPU_ISSET(sched_getcpu(), &cores) != 0, all < 3);
+    unpin_thread();
+    EXPECT_EQ(allowed_cores(), all);
+  }).join();
 }
 
 TEST(Scheduler, MutexExcludesFibersAndThreadsAcrossWaits) {

@@ -2,53 +2,22 @@
 #include <random>
 #include <thread>
 
-#include "tree/check.h"
-#include "tree/descent.h"
-#include "txn/core.h"
-#include "txn/harness.h"
+#include "txn/cold_leaves.h"
 
 namespace baton::txn {
 namespace {
 
-class KeyFilterTest : public StoreTest {
+class KeyFilterTest : public ColdLeavesTest<300, 4 << 20> {
  protected:
-  static constexpr std::uint64_t kFirstKeys = 12'000;  // In several times the pool.
-  static constexpr std::uint64_t kKeysApart = 1000;
   static constexpr std::uint64_t kMiddle = kFirstKeys / 2 * kKeysApart + 10 * kKeysApart;
 
-  KeyFilterTest() {
-    options_.storage.memory_bytes = 4 << 20;
-    options_.storage.packing = pages::Packing::kOnLoad;
-  }
-
-  // Their tails do not pack.
-  static std::string key(std::uint64_t number) {
-    std::string text = key_of(number);
-    for (std::mt19937_64 random(number); text.size() < 300;) {
-      ByteWriter(text).fixed(random());
-    }
-    return text;
-  }
-
-  void SetUp() override {
-    start();
-    Client client(primary(), tree_);
-    for (std::uint64_t each = kFirstKeys; each-- > 0;) {  // Falling keys leave leaves half full.
-      add(client, each * kKeysApart);
-    }
-    client.commit();
-  }
-
-  void add(Client& client, std::uint64_t number) {
+  void add(Client& client, std::uint64_t number) override {
     EXPECT_TRUE(client.put_new(key(number), expected_[key(number)] = "first"));
   }
   void add(std::uint64_t number) {
     Client client(primary(), tree_);
     add(client, number);
     client.commit();
-  }
-  PageId leaf_of(Store& store, std::uint64_t number) {
-    return tree::guess_leaf(store.core().forest, tree_, key(number)).value();
   }
   static bool has_filter(Store& store, PageId leaf) {
     for (int each = 0; each < 100; ++each) {
@@ -89,12 +58,8 @@ class KeyFilterTest : public StoreTest {
     for (const auto& [each, value] : expected_) {
       ASSERT_EQ(client.get(each), value);
     }
-    EXPECT_TRUE(client.rows() == expected_);
-    tree::check_tree(store.core().forest, tree_,
-                     [](const auto& damage) { ADD_FAILURE() << damage; });
+    expect_scan(store);
   }
-
-  Rows expected_;
 };
 
 TEST_F(KeyFilterTest, ATreeEarnsThemByWantingKeysThatItLacks) {

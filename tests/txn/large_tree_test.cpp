@@ -1,5 +1,7 @@
 // What must not cost as much as the whole database, or go wrong as that grows.
+#include "tree/check.h"
 #include "tree/page_map.h"
+#include "txn/cleanup.h"
 #include "txn/core.h"
 #include "txn/harness.h"
 
@@ -46,6 +48,31 @@ TEST_F(LargeTreeTest, TheSearchForAFreePageReadsNoMapThatItHasFoundFull) {
   EXPECT_EQ(allocate(), low[0]);
   EXPECT_EQ(allocate(), low[1]);
   EXPECT_EQ(allocate(), successor(first));
+}
+
+TEST_F(LargeTreeTest, TheFloorRisesWhileADroppedTreeIsFreed) {
+  constexpr std::size_t kPadding = 1500;  // At most ten to a node.
+  fill(0, 3 * Cleanup::kPagesFreedInStep * 10, kPadding);
+  Client dropper(primary(), tree_);
+  const TreeId other = dropper.create_tree();
+  dropper.drop_tree(tree_);
+  dropper.commit();
+
+  Client writer(primary(), other);
+  std::uint64_t steps = 0;
+  TxnId floor{};
+  const ScheduleHook commits("cleanup.floor_logged", [&] {
+    if (tree::is_allocated(forest(), tree::root_of(tree_))) {
+      EXPECT_GT(primary().floor(), std::exchange(floor, primary().floor()));
+      // Whoever looks for pages of no tree must not take those that are left for such.
+      EXPECT_EQ(tree::list_pages(forest(), tree_, [](PageId) {}), steps == 0);
+      writer.put_new(key_of(steps++), "value");
+      writer.commit();
+    }
+  });
+  primary().clean_up();
+  EXPECT_GE(steps, 3U);
+  EXPECT_EQ(allocated_pages(), 1U);
 }
 
 TEST_F(LargeTreeTest, ARangeIsEstimatedWellAtEverySizeOfTree) {

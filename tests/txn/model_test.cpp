@@ -342,8 +342,8 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
     ASSERT_EQ(client.remove(key), Outcome::kDone);
   }
   client.commit();
-  // What a power cut left open is undone in the background.
-  while (GetParam().cuts_power) {
+  // A large rollback, and what a power cut left open, are undone in the background.
+  while (true) {
     Transaction orphans(primary());
     const Snapshot now = orphans.newest_view().snapshot();
     if (now.xmin() == now.xmax) {

@@ -1,47 +1,14 @@
 // Inserts into leaves that are not in the pool.
-#include <random>
 #include <thread>
 
-#include "tree/check.h"
-#include "tree/descent.h"
-#include "txn/core.h"
-#include "txn/harness.h"
+#include "txn/cold_leaves.h"
 
 namespace baton::txn {
 namespace {
 
-class UnreadInsertTest : public StoreTest {
+class UnreadInsertTest : public ColdLeavesTest<200, 3 << 20> {
  protected:
-  static constexpr std::uint64_t kFirstKeys = 12'000;  // In several times the pool.
-  static constexpr std::uint64_t kKeysApart = 1000;
-
-  UnreadInsertTest() {
-    options_.storage.memory_bytes = 3 << 20;
-    options_.storage.packing = pages::Packing::kOnLoad;
-  }
-
-  // Their tails do not pack.
-  static std::string key(std::uint64_t number) {
-    std::string text = key_of(number);
-    for (std::mt19937_64 random(number); text.size() < 200;) {
-      ByteWriter(text).fixed(random());
-    }
-    return text;
-  }
-
-  void SetUp() override {
-    start();
-    Client client(primary(), tree_);
-    for (std::uint64_t each = kFirstKeys; each-- > 0;) {  // Falling keys leave leaves half full.
-      add(client, each * kKeysApart);
-    }
-    client.commit();
-  }
-
-  PageId leaf_of(std::uint64_t number) {
-    return tree::guess_leaf(primary().core().forest, tree_, key(number)).value();
-  }
-  void add(Client& client, std::uint64_t number) {
+  void add(Client& client, std::uint64_t number) override {
     const View view = client.begin_statement(Intent::kWrite);
     EXPECT_TRUE(client.insert_unused(view, tree_, {key(number), expected_[key(number)] = "8"}));
   }
@@ -54,13 +21,6 @@ class UnreadInsertTest : public StoreTest {
     }
     return tally.unread_changes - before;
   }
-  void expect_rows(Store& store) {
-    EXPECT_TRUE(Client(store, tree_).rows() == expected_);
-    tree::check_tree(store.core().forest, tree_,
-                     [](const auto& damage) { ADD_FAILURE() << damage; });
-  }
-
-  Rows expected_;
 };
 
 TEST_F(UnreadInsertTest, LeavesFillAndSplitAlikeOnEveryNode) {
@@ -77,11 +37,11 @@ TEST_F(UnreadInsertTest, LeavesFillAndSplitAlikeOnEveryNode) {
     }
   }
   EXPECT_GT(unread, 500U);
-  expect_rows(primary());
+  expect_scan(primary());
   catch_up();
-  expect_rows(replica());
+  expect_scan(replica());
   restart_primary();
-  expect_rows(primary());
+  expect_scan(primary());
 }
 
 TEST_F(UnreadInsertTest, ACheckpointKeepsThem) {
@@ -92,14 +52,14 @@ TEST_F(UnreadInsertTest, ACheckpointKeepsThem) {
   }
   ASSERT_TRUE(primary().storage().checkpoint_now(kNever));
   restart_primary();
-  expect_rows(primary());
+  expect_scan(primary());
 }
 
 TEST_F(UnreadInsertTest, UnsavedOnesAreSeenByTheirWriterButNotByTheStore) {
   restart_primary(Saving::kByHand);
   save();
   ASSERT_TRUE(primary().storage().checkpoint_now(kNever));
-  expect_rows(primary());
+  expect_scan(primary());
   pages::Storage& storage = primary().storage();
   Client client(primary(), tree_);
   std::uint64_t number = 1;
@@ -127,13 +87,13 @@ TEST_F(UnreadInsertTest, ALeafMayBeWantedMeanwhile) {
   });
   Client client(primary(), tree_);
   for (std::uint64_t each = 0; each < kFirstKeys; each += 200) {
-    leaf = leaf_of(each * kKeysApart + 1);
+    leaf = leaf_of(primary(), each * kKeysApart + 1);
     add(client, each * kKeysApart + 1);
     EXPECT_EQ(client.get(key(each * kKeysApart + 1)), "8");
   }
   client.commit();
   EXPECT_GT(readers.size(), 5U);
-  expect_rows(primary());
+  expect_scan(primary());
 }
 
 // Writing a leaf empties its queue. So a copy that was loaded just too early would lose the insert.
@@ -141,7 +101,7 @@ TEST_F(UnreadInsertTest, AStalledWriterLosesNothingToAMerge) {
   pages::BufferPool& pool = primary().storage().pool();
   std::vector<PageId> leaves;
   for (std::uint64_t each = 0; each < kFirstKeys; each += 10) {
-    leaves.push_back(leaf_of(each * kKeysApart));
+    leaves.push_back(leaf_of(primary(), each * kKeysApart));
   }
   PageId leaf{};
   int stalls = 0;
@@ -163,11 +123,11 @@ TEST_F(UnreadInsertTest, AStalledWriterLosesNothingToAMerge) {
   Client client(primary(), tree_);
   for (std::uint64_t each = 0; stalls < 3; each += 200) {
     ASSERT_LT(each, kFirstKeys);
-    leaf = leaf_of(each * kKeysApart + 1);
+    leaf = leaf_of(primary(), each * kKeysApart + 1);
     add(client, each * kKeysApart + 1);
   }
   client.commit();
-  expect_rows(primary());
+  expect_scan(primary());
 }
 
 TEST_F(UnreadInsertTest, TheyReplaceTombstonesThatCleanupHasLeft) {
@@ -177,13 +137,13 @@ TEST_F(UnreadInsertTest, TheyReplaceTombstonesThatCleanupHasLeft) {
     expected_.erase(key(each * kKeysApart));
   }
   client.commit();
-  expect_rows(primary());
+  expect_scan(primary());
   EXPECT_GT(add_all_over(client, 0), 20U);
   client.commit();
   primary().clean_up();
-  expect_rows(primary());
+  expect_scan(primary());
   catch_up();
-  expect_rows(replica());
+  expect_scan(replica());
 }
 
 }  // namespace

@@ -125,11 +125,7 @@ class SchemaReader {
     read_partitions();
     for (const auto& [oid, table] : tables_) {
       definitions().before_rows.push_back({create_table(table), {table.object}});
-      if (const auto order = row_orders_.find(oid); order != row_orders_.end()) {
-        definitions().before_rows.push_back(
-            {fmt::format("ALTER TABLE ONLY {} SET (row_order = {})", table.name, order->second),
-             {table.object}});
-      }
+      add_row_order(definitions().before_rows, oid, table.name, table.object);
       for (const Column& column : std::views::values(table.columns)) {
         if (!column.storage.empty()) {
           definitions().before_rows.push_back(
@@ -244,17 +240,25 @@ class SchemaReader {
                                            quote_literal(row[1].substr(equals + 1)));
       }
     }
-    // A table may have that order with no option. Only then does its key take any space.
+    // A table may have that order with no option. Only then has its key a tree of its own.
     if (server_of(connection_) == Server::kBaton) {
       for (const Row& row : connection_.query(R"(
-          WITH keys AS MATERIALIZED (
-            SELECT indrelid, indexrelid FROM pg_catalog.pg_index
-            JOIN pg_catalog.pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
-            WHERE indisprimary AND indimmediate AND indisvalid AND indnkeyatts = 1
-              AND atttypid = 'pg_catalog.uuid'::pg_catalog.regtype)
-          SELECT indrelid FROM keys WHERE pg_catalog.pg_relation_size(indexrelid) > 0)")) {
+          SELECT indrelid FROM pg_catalog.pg_index
+          JOIN pg_catalog.pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+          JOIN pg_catalog.pg_class i ON i.oid = indexrelid
+          JOIN pg_catalog.pg_class t ON t.oid = indrelid
+          WHERE indisprimary AND indimmediate AND indisvalid AND indnkeyatts = 1
+            AND atttypid = 'pg_catalog.uuid'::pg_catalog.regtype
+            AND i.relfilenode NOT IN (0, t.relfilenode))")) {
         row_orders_.try_emplace(to_oid(row[0]), quote_literal("insertion"));
       }
+    }
+  }
+
+  void add_row_order(Steps& steps, Oid relation, const std::string& name, const Object& object) {
+    if (const auto order = row_orders_.find(relation); order != row_orders_.end()) {
+      steps.push_back(
+          {fmt::format("ALTER TABLE ONLY {} SET (row_order = {})", name, order->second), {object}});
     }
   }
 
@@ -350,6 +354,7 @@ class SchemaReader {
           {fmt::format("CREATE MATERIALIZED VIEW {}{} AS {} WITH NO DATA", name, options_of(oid),
                        query.substr(0, query.rfind(';'))),
            {object}});
+      add_row_order(definitions().after_views, oid, name, object);
       if (body[1] == "t") {
         definitions().after_views.push_back({kRefresh + name, {object}});
       }

@@ -142,10 +142,12 @@ class Loader {
         misfits_(server_, manifest.may_have_misfits()) {
     if (server_ == Server::kPostgres) {
       refuse_waiting_values(manifest.definitions);
-      std::erase_if(plan_.objects, [](const Step& step) {
-        return step.sql.starts_with("ALTER TABLE ONLY ") &&
-               step.sql.find(" SET (row_order = '") != std::string::npos;
-      });
+      for (Steps* steps : {&plan_.objects, &plan_.last}) {
+        std::erase_if(*steps, [](const Step& step) {
+          return step.sql.starts_with("ALTER TABLE ONLY ") &&
+                 step.sql.find(" SET (row_order = '") != std::string::npos;
+        });
+      }
     }
   }
 

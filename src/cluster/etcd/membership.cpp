@@ -289,7 +289,7 @@ RegistryContents Membership::found_if_agreed(RegistryContents contents) {
   if (is_abroad(contents.objector)) {
     if (const std::string partner = cluster_of(contents.objector); partner != standby_of_) {
       throw RegistryError(fmt::format(
-          "etcd does not know this cluster, and its partner, {}, is in charge; it can be made anew "
+          "etcd does not know this cluster, and its partner, {}, has its data; it can be made anew "
           "only as that one's standby, with cluster.standby_of",
           partner));
     }

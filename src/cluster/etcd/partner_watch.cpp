@@ -39,10 +39,14 @@ Settings settings_of(const Partner& partner, Settings own) {
 PartnerWatch::PartnerWatch(Settings own, OnSighting on_sighting)
     : own_(std::move(own)), on_sighting_(std::move(on_sighting)) {}
 
-void PartnerWatch::watch(const Partner& partner, Duration pause, bool is_voter, bool is_standby) {
+void PartnerWatch::watch(const Record& record, Duration pause, bool is_voter) {
+  const Partner partner =
+      is_voter || record.region.part == Part::kStandby ? record.region.partner : Partner{};
   const ThreadLock lock(mutex_);
   is_voter_ = is_voter;
-  is_standby_ = is_standby;
+  if (record_.revision != record.revision) {
+    record_ = record;
+  }
   if (std::exchange(pause_, pause) > pause || partner != partner_) {
     partner_ = partner;
     changed_.notify_all();
@@ -65,6 +69,21 @@ void PartnerWatch::run(const std::stop_token& stop) {
   }
 }
 
+void PartnerWatch::keep_from_starting_anew(const Record& record, EtcdRegistry& registry,
+                                           const RegistryContents& contents) const {
+  const Record& found = contents.state.record;
+  if (contents.cluster_id.empty()) {
+    registry.set_objector(name_abroad(own_.name, ""));
+  } else if (is_stranger(found)) {
+    spdlog::warn("{} has been made anew, and is to become this cluster's standby",
+                 record.region.partner.name);
+    registry.perform(
+        {.revision = found.revision, .record = claimed(found, record, {own_.name, own_.etcd})},
+        found.generation);
+    throw RegistryError("it has been made anew");
+  }
+}
+
 void PartnerWatch::follow(const Partner& partner, const std::stop_token& stop) {
   std::optional<EtcdRegistry> registry;
   Names addresses;
@@ -73,10 +92,10 @@ void PartnerWatch::follow(const Partner& partner, const std::stop_token& stop) {
   ThreadLock lock(mutex_);
   while (partner_ == partner && !stop.stop_requested()) {
     const bool is_voter = is_voter_;
-    const bool is_in_doubt = !registry || !was_heard || (!is_standby_ && addresses != partner.etcd);
-    const bool is_standby = is_standby_;
+    const Record record = record_;
     lock.unlock();
-    if (is_in_doubt) {
+    if (!registry || !was_heard ||
+        (record.region.part != Part::kStandby && addresses != partner.etcd)) {
       const Settings settings = settings_of(partner, own_);
       if (std::exchange(addresses, settings.etcd) != settings.etcd || !registry) {
         registry.emplace(settings).narrow("/");  // No node has that name.
@@ -90,9 +109,8 @@ void PartnerWatch::follow(const Partner& partner, const std::stop_token& stop) {
       if (roster.should_read(contents, is_voter, began)) {
         roster.note_read(contents = registry->read_all_members());
       }
-      // A partner that has lost everything would otherwise be founded anew, and take writes.
-      if (!is_standby && contents.cluster_id.empty() && contents.objector.empty()) {
-        registry->set_objector(name_abroad(own_.name, ""));
+      if (was_paired(record.region) && contents.objector.empty()) {
+        keep_from_starting_anew(record, *registry, contents);
       }
       if (contents.cluster_id.empty() || !contents.objector.empty()) {
         roster = {};

@@ -1,4 +1,7 @@
 // Reads the other region's etcd again and again, on a thread of its own. Thread-safe.
+//
+// A partner that has lost everything would be founded anew, and take writes on an empty database.
+// So once the two have been paired, this objects to that, or if it is too late, makes it a standby.
 #pragma once
 
 #include <condition_variable>
@@ -23,13 +26,18 @@ class PartnerWatch {
 
   PartnerWatch(Settings own, OnSighting on_sighting);
 
-  // A partner with no name is none. A voter learns of every change of its members at once.
+  // Watches the partner that the record names, if this node is a voter or of a standby. A voter
+  // learns of every change of its members at once.
   // Unless it is a standby, a region keeps trying the recorded addresses while it uses others.
-  void watch(const Partner& partner, Duration pause, bool is_voter, bool is_standby);
+  void watch(const Record& record, Duration pause, bool is_voter);
 
  private:
   void run(const std::stop_token& stop);
   void follow(const Partner& partner, const std::stop_token& stop);
+  // `record` must be from before `contents` were read. Throws RegistryError if they are a
+  // stranger's, which no node may follow.
+  void keep_from_starting_anew(const Record& record, EtcdRegistry& registry,
+                               const RegistryContents& contents) const;
 
   const Settings own_;
   const OnSighting on_sighting_;
@@ -37,7 +45,7 @@ class PartnerWatch {
   Partner partner_ GUARDED_BY_LOCK(mutex_);
   Duration pause_ GUARDED_BY_LOCK(mutex_){};
   bool is_voter_ GUARDED_BY_LOCK(mutex_) = false;
-  bool is_standby_ GUARDED_BY_LOCK(mutex_) = false;
+  Record record_ GUARDED_BY_LOCK(mutex_);  // This region's.
   std::condition_variable_any changed_;
   std::jthread thread_;  // Once there is a partner.
 };

@@ -130,7 +130,7 @@ RegistryContents EtcdRegistry::set_objector(const std::string& name, std::uint64
 
 RegistryContents EtcdRegistry::create() {
   const Names& voters = settings_.first_voters;
-  // A region in charge objects to anything but its own standby.
+  // A partner that has the data objects to anything but its own standby.
   const bool is_let = read().objector == name_abroad(settings_.standby_of.name, "");
   return found(random_hex(16),
                {.primary = voters.front(),

@@ -9,7 +9,7 @@
 //   enrolment        random, and new whenever a node enrols
 //   members/<name>   the process that holds the name, and where it listens
 //   objector         a node that knows of a record, or of a newer one, which etcd lacks;
-//                    or "partner/", which is in charge and lets only its standby be founded
+//                    or "partner/", which has the data and lets only its standby be founded
 //   founders/<name>  while there is no record: a first voter that has come with a new folder
 #pragma once
 

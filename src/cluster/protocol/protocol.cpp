@@ -3,12 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/error.h"
 #include "cluster/protocol/rules.h"
-#include "cluster/protocol/unproven_starts.h"
 #include "cluster/protocol/zones.h"
 
 namespace baton::cluster {
@@ -20,25 +18,11 @@ constexpr Duration kLongestStep = 250ms;
 constexpr Duration kLongestSteadyStep = 50ms;
 constexpr Duration kSettlingTime = 1s;  // Before beacons slow down.
 constexpr Duration kHurriedBeaconInterval = 3ms;
-constexpr Duration kCandidacyLimit = 3s;
 constexpr Duration kAbstention = 1s;
 constexpr Duration kRegistryInterval = 1s;
 constexpr Duration kRegistryRetry = 100ms;
 // An etcd that is full still answers reads, so even an idle primary writes now and then.
 constexpr Duration kLongestNoteInterval = 5s;
-constexpr std::uint64_t kMostHeirBacklogBytes = 64 << 20;
-
-// One that is `bound` by a promise counts only among all three.
-Vote vote_of(const Beacon& beacon, bool bound) {
-  return {.name = beacon.from,
-          .incarnation = beacon.incarnation,
-          .tip = beacon.tip,
-          .replayed = beacon.replayed,
-          .trusted = beacon.trusted && !bound,
-          .intact = beacon.intact && !bound,
-          .stopping = beacon.stopping,
-          .cleared = beacon.cleared};
-}
 
 // Whether the sender of `beacon` shows that the primary of `record` takes no clients any more.
 bool shows_end_of(const Record& record, const Beacon& beacon) {
@@ -72,8 +56,7 @@ void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
   if (beacon.record.revision > record_.revision) {
     last_answer_ = {};  // The folder remembers a record once etcd has been asked about it.
   }
-  adopt(beacon.record, beacon.holders);
-  note_ = std::max(note_, beacon.note);
+  adopt(beacon.record, beacon.note, beacon.holders);
   if (!contains(record_.voters, beacon.from) || !holds_name(beacon.from, beacon.serial)) {
     return;
   }
@@ -85,12 +68,13 @@ void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
   if (shows_end_of(promise_.holder, beacon)) {
     promise_ = {};
   }
-  if (beacon.record.region.turn == record_.region.turn) {
+  const bool has_same_partner = beacon.record.region.partner.name == record_.region.partner.name;
+  if (has_same_partner && beacon.record.region.turn == record_.region.turn) {
     guard_.on_beacon(beacon, now);
   }
   if (tenure_) {
     tenure_->on_beacon(beacon, awake_);
-    if (beacon.record.epoch == record_.epoch) {
+    if (has_same_partner && beacon.record.epoch == record_.epoch) {
       guard_.on_lease_returned(beacon);
     }
   } else if (beacon.from == record_.primary && beacon.record.epoch == record_.epoch) {
@@ -125,8 +109,7 @@ void Protocol::on_registry(const std::optional<RegistryState>& state, Deadline n
   last_request_failed_ = !state || registry_went_back_;
   if (!last_request_failed_) {
     serial_ = state->serial;
-    note_ = std::max(note_, state->note);
-    adopt(state->record, state->holders);
+    adopt(state->record, state->note, state->holders);
   }
 }
 
@@ -160,19 +143,6 @@ void Protocol::pair_with(const Partner& partner) {
                    "it already has a standby, {}; see baton forget --standby", present);
   }
   guard_.pair_with(partner);
-}
-
-void Protocol::begin_handover(Names awaited) {
-  const auto is_of_standby = [this](const std::string& node) {
-    return is_abroad(node) && cluster_of(node) == record_.region.partner.name;
-  };
-  if (stance_ != Stance::kLeading || needs_damaged_log_ || awaited.empty() ||
-      !std::ranges::all_of(awaited, is_of_standby) ||
-      !tenure_->begin_handover(std::move(awaited), awake_)) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "{} is not a working primary of that standby, or is busy with another change",
-                   name_);
-  }
 }
 
 std::string Protocol::weakness() const {
@@ -241,10 +211,16 @@ bool Protocol::holds_name(const std::string& name, Serial serial) const {
   return holder == holders_.end() || serial >= holder->second;
 }
 
-void Protocol::adopt(const Record& record, const Holders& holders) {
+// What the region saved in an earlier turn may have been given up, whatever its epoch. A swap that
+// takes a turn sets the note, so that comes with the record.
+void Protocol::adopt(const Record& record, Tip note, const Holders& holders) {
   if (record.revision != record_.revision && !is_behind(record, record_)) {
+    if (record.region.turn != record_.region.turn) {
+      note_ = witnessed_ = {};
+    }
     enter(record);
   }
+  note_ = record.region.turn == record_.region.turn ? std::max(note_, note) : note_;
   for (const auto& [voter, serial] : holders) {
     holders_[voter] = std::max(holders_[voter], serial);
   }
@@ -278,91 +254,8 @@ void Protocol::enter(const Record& record) {
   primary_lost_ = record.primary == name_ || record.incarnation == Incarnation{};
 }
 
-std::string Protocol::begin_switchover(const std::string& target, ClusterVersion version) {
-  const auto refusal = [](std::string_view why) {
-    return SqlError(sqlstate::kObjectNotInPrerequisiteState, "cannot switch over: {}", why);
-  };
-  if (!tenure_) {
-    throw refusal(name_ + " is not the primary");
-  }
-  if (!target.empty() && !contains(tenure_->counted(), target)) {
-    throw refusal(target + " is not a synchronous replica");
-  }
-  if (needs_damaged_log_) {
-    throw refusal(name_ + " has found damage in its log, and is taking a checkpoint");
-  }
-  const Beacon* heir = find_heir(target);
-  if (heir == nullptr) {
-    throw refusal(
-        "the synchronous replica is down or stopping, has not caught up, is damaged or has a full "
-        "disk");
-  }
-  const bool keeps_lead = version > record_.version && would_crowd_any_heir(zones_, record_);
-  if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_, version, keeps_lead)) {
-    throw refusal("another change of voters is under way");
-  }
-  any_heir_will_do_ = target.empty();
-  return keeps_lead ? name_ : heir->from;
-}
-
 bool Protocol::can_vote(const Heard& voter) const {
   return voter.beacon.trusted && awake_ - voter.awake < kBeaconLifetime;
-}
-
-// One that has just ended, or begun a copy, is no follower any more, though its last beacon may
-// still say that it can vote.
-bool Protocol::can_carry_on(const Heard& voter) const {
-  return can_vote(voter) && followers_.contains(voter.beacon.from) && !voter.beacon.stopping &&
-         !voter.beacon.full && !has_hung_device(voter.beacon);
-}
-
-// Of those that could open at once, one that has been cleared, then one with a zone to itself, and
-// then the least to replay.
-const Beacon* Protocol::find_heir(const std::string& target) const {
-  const auto merit = [this](const Beacon& of) {
-    return std::tuple(of.cleared, crowding(zones_, record_, of.from, of.from) == 0, of.replayed);
-  };
-  const Beacon* heir = nullptr;
-  for (const auto& [voter, heard] : voters_) {
-    const Beacon& beacon = heard.beacon;
-    const bool ready = can_carry_on(heard) && !beacon.damaged &&
-                       beacon.replayed + kMostHeirBacklogBytes >= tenure_->saved();
-    if (ready && (target.empty() || voter == target) &&
-        (heir == nullptr || merit(beacon) > merit(*heir))) {
-      heir = &beacon;
-    }
-  }
-  return heir;
-}
-
-void Protocol::replace_lost_heir() {
-  const std::string heir = tenure_->heir();
-  const auto heard = voters_.find(heir);
-  if (!heir.empty() &&
-      (!followers_.contains(heir) || heard == voters_.end() || heard->second.beacon.stopping)) {
-    tenure_->change_heir(any_heir_will_do_ ? find_heir({}) : nullptr, awake_);
-  }
-  any_heir_will_do_ &= tenure_->switching_over();
-}
-
-// A comparison that does not end at once may take hours, or wait for an operator.
-void Protocol::hand_over_from_probation() {
-  const Beacon* heir = find_heir({});
-  if (heir != nullptr && heir->cleared && awake_ - primary_heard_ > kSilenceLimit) {
-    tenure_->begin_switchover(heir->from, heir->incarnation, awake_);
-  }
-}
-
-// A damaged node drops its data, and so its vote, and a full one may be unable to write. Either way
-// the others must be able to go on without it.
-void Protocol::hand_over_if_others_can_elect() {
-  const auto votes = [this](const std::string& voter) {
-    return voters_.contains(voter) && can_carry_on(voters_.at(voter));
-  };
-  const Beacon* heir = find_heir({});
-  if (heir != nullptr && std::ranges::count_if(tenure_->counted(), votes) == 2) {
-    tenure_->begin_switchover(heir->from, heir->incarnation, awake_);
-  }
 }
 
 // A copy costs its taker's vote, so none begins while an election is in sight. A damaged primary
@@ -480,12 +373,6 @@ void Protocol::measure(const Facts& facts) {
   }
 }
 
-bool Protocol::should_hand_over_for_health() const {
-  const Health& health = tenure_->health();
-  return health.sickness() != Sickness::kNone && !health.is_shared() &&
-         !would_crowd_any_heir(zones_, record_);
-}
-
 std::string Protocol::complaint() const {
   if (!tenure_) {
     return gave_up_for_ == Sickness::kNone
@@ -504,14 +391,6 @@ bool Protocol::hangs_alone() const {
     return can_vote(voter.second) && Duration(voter.second.beacon.device_silence) < kStallLimit / 2;
   };
   return awake_ - device_heard_ > kStallLimit && std::ranges::count_if(voters_, is_well) == 2;
-}
-
-// Until its first primary has opened, a region that was forced cannot show that its log is whole.
-std::string Protocol::why_no_election(Deadline now) const {
-  std::string why = guard_.why_shut(record_, now);
-  return why.empty() && record_.region.part == Part::kForced && vouched_.empty()
-             ? "a forced promotion has begun; finish it with baton promote --force"
-             : why;
 }
 
 void Protocol::decide_stance(const Facts& facts, Deadline now) {
@@ -554,95 +433,6 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     const bool silent = awake_ - primary_heard_ > kSilenceLimit;
     stance_ = is_voter() && (primary_lost_ || silent) ? Stance::kLeaderless : Stance::kFollowing;
   }
-}
-
-void Protocol::count_votes(const Beacon& own, Deadline now) {
-  std::vector<Vote> votes;
-  const auto count = [&](const Beacon& beacon) {
-    if (beacon.record.epoch == record_.epoch && beacon.fenced) {
-      votes.push_back(vote_of(beacon, beacon.promised));
-    }
-  };
-  count(own);
-  for (const auto& [voter, heard] : voters_) {
-    count(heard.beacon);
-  }
-  // The swap may have reached etcd long after the operator's command had ended.
-  const Names vouched = vouched_.empty() ? Names{} : record_.vouched;
-  const std::optional<std::string> missing = why_no_quorum(votes, record_, note_, vouched);
-  if (missing && vouched != record_.vouched) {
-    obstacle_ = *missing;  // Only another word from the operator can help.
-  }
-  const bool may_lead = own.fenced && why_no_election(now).empty() &&
-                        (record_.region.part != Part::kForced || !vouched.empty());
-  const bool someone_can_win = may_lead && !missing;
-  std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });
-  if (may_lead && !why_no_quorum(votes, record_, note_, vouched)) {
-    check_victory(own, votes);
-    tenure_.emplace(record_, awake_);
-    led_ = record_.epoch;
-  } else if (someone_can_win || awake_ - primary_heard_ > kCandidacyLimit) {
-    stance_ = Stance::kLeaderless;
-  }
-}
-
-// These votes are only a forecast, which keeps an election that would fail from deposing anyone.
-std::optional<Record> Protocol::nominate(const Beacon& own, ClusterVersion version) {
-  std::vector<Vote> votes;
-  const auto count = [&](const Beacon& beacon) {
-    if (beacon.record.revision == record_.revision && beacon.fenced &&
-        beacon.stance == Stance::kLeaderless) {
-      votes.push_back(vote_of(beacon, false));
-    }
-  };
-  count(own);
-  for (const auto& [voter, heard] : voters_) {
-    if (awake_ - heard.awake < kBeaconLifetime) {
-      count(heard.beacon);
-    }
-  }
-  if (auto missing = why_no_quorum(votes, record_, note_, vouched_)) {
-    obstacle_ = std::move(*missing);
-    return std::nullopt;
-  }
-  if (std::ranges::all_of(votes, &Vote::stopping)) {
-    obstacle_ = "the voters are shutting down";
-    return std::nullopt;
-  }
-  const Vote& best = best_vote(votes, record_);
-  // Only a record that an operator has made anew, at epoch zero, may be behind the logs.
-  if (best.tip.epoch > record_.epoch && record_.epoch != Epoch{}) {
-    obstacle_ = kRecordWentBack;
-    return std::nullopt;
-  }
-  obstacle_ = registry_went_back_ ? kRecordWentBack : "an election is waiting for etcd";
-  if (is_behind(record_, remembered_)) {
-    return std::nullopt;
-  }
-  if (note_.epoch != Epoch{} && rests_on_restarted_disks(votes, record_, vouched_)) {
-    // Any other witness would make a voter that only lagged look like a lost disk.
-    note_ = best.tip < witnessed_ ? witnessed_ : note_;
-    if (!inquiry_.pursue(awake_) || best.tip < note_) {
-      obstacle_ = "an election is asking the other nodes what they have";
-      return std::nullopt;
-    }
-  }
-  // With neither a note nor receipts, it rests on the word of whoever made the record again.
-  Names vouched = vouched_;
-  if (vouched.empty() && is_remade(record_, note_) && !has_whole_majority(votes, record_)) {
-    vouched = record_.voters;
-  }
-  Record next = record_;
-  next.revision = 0;
-  next.epoch = successor(std::max({last_used(record_), best.tip.epoch, note_.epoch}));
-  next.primary = best.name;
-  next.incarnation = best.incarnation;
-  next.vouched = std::move(vouched);
-  if (note_.epoch != Epoch{} && rests_on_restarted_disks(votes, record_, next.vouched) &&
-      std::max(record_.version, version) >= kVersionOfUnprovenStarts) {
-    add_unproven_start(next.unproven, {next.epoch, best.tip});
-  }
-  return next;
 }
 
 Beacon Protocol::describe(const Facts& facts, Deadline now) const {

@@ -92,7 +92,7 @@ class Protocol {
 
   bool is_voter() const { return contains(record_.voters, name_); }
   Promise promise_from(Deadline now) const;
-  void adopt(const Record& record, const Holders& holders);
+  void adopt(const Record& record, Tip note, const Holders& holders);
   void enter(const Record& record);
   bool holds_name(const std::string& name, Serial serial) const;
   void hear_primary(const Beacon& beacon, Deadline now);

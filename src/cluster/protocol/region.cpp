@@ -27,6 +27,14 @@ void learn_margins(Record& own, const Record& partners) {
   own.id_mark = std::max(own.id_mark, partners.id_mark);
 }
 
+// How long before a beacon its sender's lease began, at most. Nothing if it has none.
+std::optional<Duration> age_of_lease(const Beacon& beacon) {
+  const std::chrono::milliseconds length(beacon.record.region.lease_ms);
+  return beacon.region_lease_left != 0 && length.count() != 0
+             ? std::optional(length - Duration(beacon.region_lease_left))
+             : std::nullopt;
+}
+
 }  // namespace
 
 Record handed_over(const Record& own, Lsn end) {
@@ -69,6 +77,25 @@ Record forced(const Record& own, Epoch spent) {
   return next;
 }
 
+bool was_paired(const Region& own) {
+  return own.part != Part::kStandby || own.partners_epoch != Epoch{} || own.handed != Tip{};
+}
+
+bool is_stranger(const Record& partners) {
+  const Region& region = partners.region;
+  return region.partner.name.empty() && region.turn == 0 && region.partners_epoch == Epoch{};
+}
+
+Record claimed(const Record& stranger, const Record& own, Partner self) {
+  Record next = without_primary(stranger, Part::kStandby, own.region.turn, {});
+  learn_margins(next, own);
+  next.version = std::max(stranger.version, own.version);
+  next.region.partner = std::move(self);
+  next.region.partners_epoch = std::max(last_used(own), own.region.partners_epoch);
+  next.region.lease_ms = own.region.lease_ms;
+  return next;
+}
+
 // A region that was cut off may have commits that are later than the promotion which it lacks.
 std::int64_t given_up_since(const Region& own, Epoch last_epoch, std::int64_t last_commit_time) {
   return last_epoch < own.forcing.epoch
@@ -86,6 +113,9 @@ void RegionGuard::on_sighting(Record partners, Deadline asked) {
 
 void RegionGuard::on_beacon(const Beacon& beacon, Deadline now) {
   rival_ = std::max(rival_, beacon.rival);
+  if (const std::optional<Duration> age = age_of_lease(beacon)) {
+    anyone_leased_from_ = std::max(anyone_leased_from_, now - *age);
+  }
   if (now >= deaf_until_) {
     open_until_ = beacon.is_in_office ? now + kShutAfter : open_until_;
     told_open_until_ = beacon.was_open ? now + kBeaconLifetime : told_open_until_;
@@ -95,19 +125,20 @@ void RegionGuard::on_beacon(const Beacon& beacon, Deadline now) {
 // The voter measured what was left of its lease after this primary had sent the time that it
 // returns.
 void RegionGuard::on_lease_returned(const Beacon& beacon) {
-  if (beacon.lease_granted != 0 && beacon.region_lease_left != 0) {
-    leased_until_ = std::max(leased_until_,
-                             Deadline(Duration(beacon.lease_granted + beacon.region_lease_left)));
+  if (const std::optional<Duration> age = age_of_lease(beacon); age && beacon.lease_granted != 0) {
+    leased_from_ = std::max(leased_from_, Deadline(Duration(beacon.lease_granted)) - *age);
   }
 }
 
 void RegionGuard::on_record(const Record& last, const Record& next) {
   if (last.region.partner.name != next.region.partner.name) {
     partners_.reset();
+    rival_ = {};
+    leased_from_ = {};
   }
   if (last.region.turn != next.region.turn || last.revision == 0) {
     in_this_turn_ = {};
-    open_until_ = told_open_until_ = leased_until_ = excused_until_ = {};
+    open_until_ = told_open_until_ = leased_from_ = excused_until_ = {};
   }
   is_bound_ &= last.region == next.region;
   if (last.epoch != next.epoch || wanted_partner_ == next.region.partner) {
@@ -120,6 +151,14 @@ bool RegionGuard::sees_standby_of(const Record& own) const {
          partners_->region.turn <= own.region.turn;
 }
 
+Deadline RegionGuard::leased_until(const Record& own) const {
+  const std::uint64_t recorded = own.region.lease_ms;
+  const std::uint64_t granted = partners_ ? partners_->region.lease_ms : 0;
+  const std::chrono::milliseconds length(
+      recorded != 0 && granted != 0 ? std::min(recorded, granted) : std::max(recorded, granted));
+  return leased_from_ == Deadline{} ? leased_from_ : leased_from_ + length;
+}
+
 void RegionGuard::step(const Record& own, bool is_in_office, Duration since_last_step,
                        Deadline now) {
   in_this_turn_ += std::min(since_last_step, kBeaconInterval);
@@ -129,8 +168,10 @@ void RegionGuard::step(const Record& own, bool is_in_office, Duration since_last
   }
   if (sees_standby_of(own)) {
     open_until_ = std::max(open_until_, asked_ + kShutAfter);
-    leased_until_ =
-        std::max(leased_until_, asked_ + std::chrono::milliseconds(partners_->region.lease_ms));
+    leased_from_ = std::max(leased_from_, asked_);
+  }
+  if (std::max(leased_from_, anyone_leased_from_) + kShutAfter > excused_until_) {
+    excused_until_ = {};
   }
   is_bound_ |= own.region.part == Part::kInCharge && wanted(own, false, now).is_leased &&
                !own.region.is_leased;
@@ -143,7 +184,7 @@ void RegionGuard::describe(const Record& own, Beacon& beacon, Deadline now) cons
     beacon.rival = rival_;
     beacon.is_in_office = is_in_office_;
     beacon.was_open = now < open_until_;
-    beacon.region_lease_left = (std::max(leased_until_, now) - now).count();
+    beacon.region_lease_left = (std::max(leased_until(own), now) - now).count();
   }
 }
 
@@ -170,7 +211,7 @@ std::string RegionGuard::why_shut(const Record& own, Deadline now) const {
 }
 
 Deadline RegionGuard::lease(const Record& own) const {
-  return own.region.is_leased || is_bound_ ? std::max(leased_until_, excused_until_) : kNever;
+  return own.region.is_leased || is_bound_ ? std::max(leased_until(own), excused_until_) : kNever;
 }
 
 // Its record must have the turn first, since a forced promotion counts on from that.
@@ -196,9 +237,8 @@ std::string RegionGuard::why_not_following(const Record& own) const {
   if (partners_->region.part == Part::kStandby) {
     return fmt::format("{} is a standby too; run baton promote in one of the two", partner);
   }
-  return partners_->region.turn < own.region.turn
-             ? fmt::format("{} has yet to stand down, or has been made anew", partner)
-             : "";
+  return partners_->region.turn < own.region.turn ? fmt::format("{} has yet to stand down", partner)
+                                                  : "";
 }
 
 std::optional<Record> RegionGuard::following_partner(const Record& own, Deadline now) const {
@@ -217,9 +257,13 @@ std::optional<Record> RegionGuard::following_partner(const Record& own, Deadline
   learn_margins(next, *partners_);
   next.version = std::max(own.version, partners_->version);
   next.region.turn = partners_->region.turn;
-  next.region.partners_epoch = std::max(own.region.partners_epoch, last_used(*partners_));
+  if (!is_stranger(*partners_)) {
+    next.region.partners_epoch = std::max(own.region.partners_epoch, last_used(*partners_));
+  }
   next.region.handed = {};
-  next.region.is_leased = partners_->region.is_leased;
+  // A longer lease is from this standby's predecessor, and a forced promotion would not outwait it.
+  next.region.is_leased =
+      partners_->region.is_leased && partners_->region.lease_ms <= own.region.lease_ms;
   return next != own ? std::optional(next) : std::nullopt;
 }
 
@@ -234,7 +278,9 @@ Region RegionGuard::wanted(const Record& own, bool is_open, Deadline now) const 
     region.is_leased = false;
   }
   region.partner = wanted_partner_.value_or(region.partner);
-  return region.partner.name.empty() ? Region{.part = region.part, .turn = region.turn} : region;
+  const bool forgets = region.partner.name.empty() && !own.region.partner.name.empty();
+  return forgets ? Region{.part = region.part, .turn = region.turn, .partners_epoch = own.epoch}
+                 : region;
 }
 
 }  // namespace baton::cluster

@@ -42,6 +42,13 @@ Record taken(const Record& own, const Record& giver);
 Record given_back(const Record& own, const Record& giver);
 // `spent` is above every epoch that the partner can have used.
 Record forced(const Record& own, Epoch spent);
+// Whether the partner's record has named this region, so that the two have had one log.
+bool was_paired(const Region& own);
+// Whether the record has never had a partner. Where a partner's should be, it is that of a region
+// that has lost everything and been founded anew. models/rebuilt_region.pml checks what follows.
+bool is_stranger(const Record& partners);
+// The record that makes such a one the standby of `self`, whose record is `own`.
+Record claimed(const Record& stranger, const Record& own, Partner self);
 // The time from which a forced promotion gives commits up, if the best log ends in that epoch and
 // with a commit of that time. 0 if unknown.
 std::int64_t given_up_since(const Region& own, Epoch last_epoch, std::int64_t last_commit_time);
@@ -55,10 +62,12 @@ class RegionGuard {
  public:
   // The partner's record, by a read of its etcd that began at `asked`.
   void on_sighting(Record partners, Deadline asked);
+  // For a beacon of this node's turn and partner.
   void on_beacon(const Beacon& beacon, Deadline now);
-  // On a primary, for a beacon of its own epoch.
+  // The same on a primary, for a beacon of its own epoch.
   void on_lease_returned(const Beacon& beacon);
-  // An operator says that the partner has not been promoted.
+  // An operator says that the partner has not been promoted. That excuses this node from the lease
+  // until any voter has a newer one, since the partner may count on it again from then on.
   void reopen(Deadline now) {
     open_until_ = excused_until_ = now + kShutAfter;
     is_bound_ = false;
@@ -91,6 +100,8 @@ class RegionGuard {
 
  private:
   bool sees_standby_of(const Record& own) const;
+  // Of the last grant, by the shorter of the lengths that the two records have.
+  Deadline leased_until(const Record& own) const;
 
   std::optional<Record> partners_;
   Deadline asked_{};
@@ -100,8 +111,10 @@ class RegionGuard {
   Deadline open_until_{};
   Deadline told_open_until_{};  // By a voter whose own time has not run out. It is not passed on.
   Deadline deaf_until_{};       // Beacons that waited through a long pause say nothing.
-  Deadline leased_until_{};
-  Deadline excused_until_{};  // From the lease.
+  // A lease is kept by its start, since the partner may be replaced by one that waits less long.
+  Deadline leased_from_{};
+  Deadline anyone_leased_from_{};  // As voters tell it. That may be late, so it grants nothing.
+  Deadline excused_until_{};       // From the lease.
   bool is_in_office_ = false;
   // The record may say that there is a lease, though this node has not heard back from etcd.
   bool is_bound_ = false;

@@ -86,7 +86,7 @@ struct Region {
   Part part = Part::kInCharge;
   std::uint64_t turn = 0;      // Rises whenever the right to write moves.
   Partner partner;             // It has no name if there is none.
-  Epoch partners_epoch{};      // On a standby: the last that it has heard of.
+  Epoch partners_epoch{};      // The last heard of while paired. Forgetting leaves it above zero.
   Tip handed;                  // On a standby that offers its turn: the end of all saved log.
   std::uint64_t lease_ms = 0;  // A read that finds a standby grants its partner this long.
   bool is_leased = false;      // The region in charge works only while it has such a grant.

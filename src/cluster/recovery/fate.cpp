@@ -18,7 +18,13 @@ bool is_given_up(const DataFacts& facts, const KnownPast& held) {
   if (has_lost_its_history(facts)) {
     return !losses.empty();
   }
+  // Two regions that cannot hear each other skip epochs at random, so either may be the higher.
+  const auto is_unknown = [&](const log::EpochStart& loss) {
+    return !std::ranges::count(held.history.losses, loss.epoch, &log::EpochStart::epoch);
+  };
   return held.was_given_up_by(facts.other) ||
+         (facts.is_standby && held.goes_beyond(facts.other) &&
+          std::ranges::any_of(losses, is_unknown)) ||
          (facts.comparison.differs && !losses.empty() && losses.back().epoch > held.tip().epoch);
 }
 

@@ -39,6 +39,7 @@ struct DataFacts {
   log::History other;
   Comparison comparison;
   bool is_disowned = false;  // Its rows differ from the other nodes'.
+  bool is_standby = false;   // The other is of the partner, whose epochs are its own.
   bool lacks_room = false;   // For a copy beside its data.
 
   // Known once the node has been told to copy.

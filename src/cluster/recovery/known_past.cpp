@@ -50,8 +50,9 @@ std::vector<KnownPast> canvass(const std::vector<Member>& members, const std::st
 Findings findings_of(const std::vector<KnownPast>& known_pasts, std::size_t asked) {
   Findings findings{.all_answered = known_pasts.size() == asked};
   for (const KnownPast& each : known_pasts) {
+    const bool is_known = !each.opening || each.shut.ends_cleanly();
     findings.witnesses.push_back(
-        {each.record, each.opening ? std::nullopt : std::optional(each.on_disk().saved_tip())});
+        {each.record, is_known ? std::optional(each.on_disk().saved_tip()) : std::nullopt});
   }
   return findings;
 }

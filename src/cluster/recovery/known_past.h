@@ -18,7 +18,7 @@ struct KnownPast {
   std::string name;
   std::string cluster_id;
   Record record;
-  bool opening = false;   // Its log is not known yet.
+  bool opening = false;   // Its log is not known yet, but for what `shut` says.
   bool fetching = false;  // It is busy with a rescue.
   log::History history;
   Lsn saved = log::kLogStart;

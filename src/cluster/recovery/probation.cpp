@@ -60,6 +60,11 @@ void Probation::attach(txn::Store& store, const std::string& source) {
       [this, &store, source](const std::stop_token& stop) { examine(store, source, stop); });
 }
 
+void Probation::detach() {
+  thread_ = {};
+  has_failed_ = false;
+}
+
 void Probation::begin_again() {
   is_over_ = false;
   memory_.keep_cleared(false);
@@ -97,15 +102,25 @@ void Probation::examine(txn::Store& store, const std::string& source, const std:
   std::unique_lock lock(mutex);
   do {
     try {
-      if (store.has_recovered() && agrees_with_voters(store, stop)) {
+      if (!has_failed_ && store.has_recovered() && agrees_with_voters(store, stop)) {
         spdlog::info("this node's pages are sound");
         return clear();
+      }
+      // A disowned folder has no log to vote with, and no voter can win beside two of those.
+      if (has_failed_ && has_primary()) {
+        callbacks_.disown();
       }
     } catch (const SqlError& error) {
       show(error.message);
     }
   } while (
       !stopped.wait_for(lock, stop, kBetweenComparisons, [&] { return stop.stop_requested(); }));
+}
+
+// The node that it follows may be only a candidate, or the primary from before a restart.
+bool Probation::has_primary() {
+  const Voters voters = callbacks_.list_voters();
+  return voters.leads || status_of_peer(peers_, voters.followed).role == "primary";
 }
 
 // No count of voters tells who is right, since 0.4.0 may have copied one's damage to another. So
@@ -145,7 +160,10 @@ bool Probation::agrees_with_voters(txn::Store& store, const std::stop_token& sto
     }
     // A copy from a primary that has the same pages would mend nothing.
     if (lacks_log && (voters.leads || contains(differing, voters.followed))) {
-      callbacks_.disown();
+      has_failed_ = true;
+      show("its pages lack log, and it gives them up once there is a primary");
+      spdlog::warn("this node's pages lack log");
+      return false;
     }
   }
   show(differing.empty()

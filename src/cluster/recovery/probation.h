@@ -40,7 +40,7 @@ class Probation {
   // These three are for the thread that opens and closes the store. `source` is the node that the
   // folder has just been copied from, if any.
   void attach(txn::Store& store, const std::string& source);
-  void detach() { thread_ = {}; }
+  void detach();
   void begin_again();  // Before a copy changes the folder.
 
   // While an operator vouches, a primary passes without the voters that do not run, if a majority
@@ -49,12 +49,16 @@ class Probation {
 
   void clear();
   bool is_over() const { return is_over_; }
+  // Whether the store is proved to lack log, and waits only for a primary before it is disowned.
+  bool has_failed() const { return has_failed_; }
   // In an operator's words.
   std::string progress() const;
 
  private:
   void examine(txn::Store& store, const std::string& source, const std::stop_token& stop);
   bool agrees_with_voters(txn::Store& store, const std::stop_token& stop);
+  // Whether this node, or the one that it follows, has won its election.
+  bool has_primary();
   paging::Likeness compare_with(const Member& voter, bool ends_at_difference, txn::Store& store,
                                 const std::stop_token& stop);
   void show(std::string progress);
@@ -64,6 +68,7 @@ class Probation {
   PageService& pages_;
   const Callbacks callbacks_;
   std::atomic<bool> is_over_;
+  std::atomic<bool> has_failed_ = false;
   std::atomic<Deadline> vouched_until_{};
   // The thread's own, by voter.
   std::map<std::string, paging::Likeness> likenesses_;

@@ -1,4 +1,4 @@
-// What a data folder holds, as far as can be told when it does not open.
+// What a data folder holds, as far as can be told without opening it.
 //
 // Invariant: it errs towards more. Such a folder has no vote, but it may have the last copy of
 // some commits, so it must never pass for an empty one.
@@ -24,6 +24,9 @@ struct ShutFolder {
   static ShutFolder survey(const std::filesystem::path& dir);
   // As log::Log::mark_at(), for a folder that is closed.
   static log::Checksum checksum_at(const std::filesystem::path& dir, Lsn position);
+
+  // Whether all of its log is whole and saved, as far as its end shows.
+  bool ends_cleanly() const { return state == State::kSurveyed && saved == history.end; }
 
   State state = State::kNone;
   log::History history;  // It ends no earlier than the log does.

@@ -23,6 +23,9 @@ using replication::Channel;
 constexpr Duration kFirstRetry = 5ms;
 constexpr Duration kLongestRetry = 200ms;
 constexpr Duration kBetweenDonations = 20ms;
+// An operator can reach one that has just started before this node can: it may not know the new
+// address yet, and the donor hangs up on other nodes until etcd has answered it.
+constexpr Duration kWaitForDonor = 5s;
 constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
 constexpr TxnId kSparesNobody{UINT64_MAX};
 
@@ -127,6 +130,29 @@ KnownPast Following::tell_past() const {
   return known_past;
 }
 
+void Following::take_donation(const Errand& errand, const KnownPast& own) {
+  bool has_begun = false;
+  const auto begin = [&](Lsn parted_at) {
+    has_begun = true;
+    folder_.set_rescued(true);
+    folder_.note_parting(parted_at);
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.distrust(); });
+  };
+  for (const Deadline end = after(kWaitForDonor);;) {
+    try {
+      return call(role_state_.duty, peers_.find(errand.donor), Purpose::kRescue,
+                  [&](Channel& channel) {
+                    receive_donation(keeper_, own, errand.donor, errand.may_copy, channel, begin);
+                  });
+    } catch (const runtime::NetworkError&) {
+      if (has_begun || Clock::now() > end ||
+          role_state_.wait_for_change(role_state_.duty, kLongestRetry)) {
+        throw;
+      }
+    }
+  }
+}
+
 void Following::run_errand() {
   RoleLock lock(role_state_);
   const std::optional<Errand> errand = errand_;
@@ -137,13 +163,7 @@ void Following::run_errand() {
   }
   spdlog::warn("taking the saved log that {} has", errand->donor);
   try {
-    call(role_state_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
-      receive_donation(keeper_, own, errand->donor, errand->may_copy, channel, [&](Lsn parted_at) {
-        folder_.set_rescued(true);
-        folder_.note_parting(parted_at);
-        role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.distrust(); });
-      });
-    });
+    take_donation(*errand, own);
   } catch (const std::exception& error) {
     spdlog::error("cannot take log from {}: {}", errand->donor, error.what());
   }
@@ -209,7 +229,7 @@ DataFacts Following::meet_primary(const Duty& duty, const nlohmann::json& histor
     throw runtime::NetworkError("its pages may be the ones that lack log");
   }
   const RoleLock lock(role_state_);
-  DataFacts facts{.own = tell_past(), .other = history};
+  DataFacts facts{.own = tell_past(), .other = history, .is_standby = is_abroad(duty.follow)};
   // A folder that does not open may no longer have the log that differed.
   facts.comparison.differs =
       differs_in_ == duty.log_epoch() || (facts.own.is_shut() && folder_.stranded());
@@ -332,12 +352,16 @@ void Following::require_spare_at_home(const std::string& source) {
   RoleLock lock(role_state_);
   const KnownPast own = tell_past();
   const Names voters = role_state_.voters;
+  const Epoch primarys = role_state_.duty.log_epoch();
   lock.unlock();
   const std::string& name = peers_.self().name;
+  // A log that was given up may have a higher epoch than the primary's.
+  const auto rank = [&](const KnownPast& past, const std::string& of) {
+    return std::tuple(past.saved_tip().epoch <= primarys, past.saved_tip(), of);
+  };
   const auto outranks = [&](const KnownPast& voter) {
     return !voter.history.has_only_epochs() &&
-           (!contains(voters, name) ||
-            std::pair(voter.saved_tip(), voter.name) > std::pair(own.saved_tip(), name));
+           (!contains(voters, name) || rank(voter, voter.name) > rank(own, name));
   };
   const bool is_needed =
       is_abroad(source) && !own.history.has_only_epochs() && !peers_.self().borrows &&

@@ -55,6 +55,7 @@ class Following {
     bool may_copy = false;
   };
 
+  void take_donation(const Errand& errand, const KnownPast& own);
   void run_errand();
   void keep_up_with_lenders(const Duty& duty, Deadline until);
   Verdict judge(const DataFacts& facts);

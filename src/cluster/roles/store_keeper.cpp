@@ -8,6 +8,7 @@
 #include "cluster/peers/slot_calls.h"
 #include "cluster/protocol/region.h"
 #include "cluster/protocol/tenure.h"
+#include "log/control.h"
 #include "log/file_format.h"
 #include "replication/backup.h"
 #include "runtime/restart.h"
@@ -52,6 +53,9 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folde
   if (options_.storage.keeping == pages::Keeping::kEverything) {
     options_.disown_data = std::bind_front(&StoreKeeper::disown_data, this);
     tree::on_misfit = std::bind_front(&StoreKeeper::shut_for_misfit, this);
+    if (!contains(memory.at_start().record.voters, peers.self().name)) {
+      options_.storage.before_loading = std::bind_front(&StoreKeeper::survey_at_start, this);
+    }
   }
   pages::empty_if_given_up(options_.storage);
   pages::forget_folder_without_log(options_.storage);
@@ -112,6 +116,18 @@ void StoreKeeper::open() {
       role_state_.distrust();
     }
   });
+}
+
+// After a power cut the election waits to hear how far each log goes, and opening a large replica
+// takes seconds. Opening could add only to a log whose end is torn, damaged or not known as saved.
+void StoreKeeper::survey_at_start() {
+  if (std::exchange(has_surveyed_, true) || is_closed_ ||
+      !log::ControlFile::is_in(*options_.storage.disk, options_.storage.dir / "log")) {
+    return;
+  }
+  if (const ShutFolder found = ShutFolder::survey(options_.storage.dir); found.ends_cleanly()) {
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { shut_ = found; });
+  }
 }
 
 void StoreKeeper::close() {
@@ -464,6 +480,7 @@ std::string StoreKeeper::forward(Purpose purpose, const std::string& request) {
 // A restart ends its sessions, loans and votes in one step. It then has a folder that does not
 // open.
 void StoreKeeper::disown_data() {
+  const std::scoped_lock alone(shutting_);
   folder_.set_disowned(true);
   spdlog::error("this node's rows differ from the other nodes', so it restarts and takes a copy");
   runtime::restart_process();
@@ -471,6 +488,9 @@ void StoreKeeper::disown_data() {
 
 // Otherwise it would stop at the same record in every start.
 void StoreKeeper::shut_for_misfit() try {
+  if (probation_.has_failed()) {
+    disown_data();  // There is no doubt whose pages are wrong.
+  }
   if (may_replay_old_release_ || !probation_.is_over()) {
     const std::scoped_lock alone(shutting_);
     folder_.set_misfit();

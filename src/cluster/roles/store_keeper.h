@@ -118,6 +118,7 @@ class StoreKeeper {
   void note_damage();
   bool checkpoint_past_damage() REQUIRES_ROLE_LOCK;
   std::string mend_log(Lsn from, const log::History& history);
+  void survey_at_start();
   std::string followed_primary();
   std::string forward(Purpose purpose, const std::string& request);
 
@@ -149,7 +150,8 @@ class StoreKeeper {
   std::shared_ptr<replication::Feed> feed_;
   std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
   std::string open_failure_;
-  ShutFolder shut_;
+  ShutFolder shut_;  // Also while a replica's folder first opens.
+  bool has_surveyed_ = false;
   bool is_closed_ = false;
 
   std::vector<replication::Channel*> backups_ GUARDED_BY_ROLE_LOCK;

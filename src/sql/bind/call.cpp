@@ -293,7 +293,8 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
   if (call.distinct) {
     check_distinct(scope, result, written_args);
   }
-  result.filter = bind_condition(scope, call.filter, {.name = "FILTER"}, "FILTER");
+  result.filter = bind_condition(scope, call.filter,
+                                 {.name = "FILTER", .inlines = scope.clause.inlines}, "FILTER");
   return {std::move(result), type};
 }
 

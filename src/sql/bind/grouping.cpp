@@ -250,6 +250,9 @@ ExprPtr regroup(Scope& scope, const ExprPtr& expr, const Ungrouped& report) {
 
 BoundAggregate bind_over_rows_of(Scope& owner, Scope& scope, const ast::FunctionCall& call) {
   const Override in_aggregate(owner.in_aggregate, true);
+  // The direct arguments of an ordered-set aggregate are matched with the keys.
+  const Override inlines(scope.clause.inlines,
+                         !call.within_group && (scope.clause.inlines || &owner == &scope));
   const std::size_t sets = scope.set_calls;
   BoundAggregate result = bind_aggregate_call(scope, call);
   if (scope.set_calls > sets) {
@@ -356,6 +359,7 @@ ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments) {
   }
   KeySet keys;
   const Override reads_rows(owner.in_aggregate, true);
+  const Override keeps_calls(scope.clause.inlines, false);
   for (const ast::ExprPtr& argument : arguments) {
     const auto index = key_index(owner, bind_expr(scope, *argument));
     if (!index) {

@@ -222,8 +222,8 @@ bool postgresql_would_inline(const Routine& routine) {
 
 ExprPtr inline_call(Scope& scope, const Routine& routine, const ExprList& args) {
   Binder& binder = scope.binder;
-  if (!(scope.clause.inlines || scope.in_aggregate) || routine.returns_set ||
-      !is_plain(routine.result) || !may_be_inlined(binder, routine, args)) {
+  if (!scope.clause.inlines || routine.returns_set || !is_plain(routine.result) ||
+      !may_be_inlined(binder, routine, args)) {
     return nullptr;
   }
   ast::QueryPtr query = only_query_of(routine);

@@ -25,6 +25,7 @@ void CourteousLocker::run(absl::FunctionRef<void()> step) {
   while (const std::optional<GaveWay> gave_way = try_step(step)) {
     transaction_.rollback_to(start);
     context_.session.rolled_back_to_savepoint();
+    session_.restore();
     holding_since_.reset();
     const Duration waited = std::exchange(waited_, {});
     if (gave_way->was_deadlocked) {

@@ -23,7 +23,7 @@ class CourteousLocker {
   enum class IfNoOrderWorks : bool { kFail, kPersist };
   CourteousLocker(const Context& context, IfNoOrderWorks last_resort);
 
-  // Only the transaction's own state is undone between two calls of `step`.
+  // Only the transaction's own state, and a SessionMark's, is undone between two calls of `step`.
   void run(absl::FunctionRef<void()> step);
   // For the step to call.
   void lock(catalog::Oid table);
@@ -31,7 +31,9 @@ class CourteousLocker {
   // Says that the step has done what cannot be undone here, as calling a routine also has. From
   // then on it keeps its locks.
   void keep_work() { keeps_work_ = true; }
-  bool can_repeat() const { return !keeps_work_ && calls_made() == calls_before_; }
+  bool can_repeat() const {
+    return !keeps_work_ && calls_made() == calls_before_ && session_.can_restore();
+  }
 
  private:
   struct GaveWay {
@@ -51,6 +53,7 @@ class CourteousLocker {
   txn::Transaction& transaction_;
   const IfNoOrderWorks last_resort_;
   const std::uint64_t calls_before_ = calls_made();
+  const SessionMark session_ = context_.mark_session();
   bool keeps_work_ = false;
 
   std::vector<catalog::Oid> first_;  // In the order that deadlocks have shown writers to use.

@@ -157,6 +157,7 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
   };
   txn::Transaction& transaction = context.session.transaction();
   const bool holds_tables = holds_committed_table(context.session);
+  const SessionMark session = context.mark_session();
   for (const txn::Savepoint start = transaction.savepoint();;) {
     Edit edit(terse, is_temporary(statement, context) ? Edit::Of::kTemporary : Edit::Of::kAnything);
     try {
@@ -173,12 +174,13 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
       edit.confirm_names();
       return completed;
     } catch (const Outdated&) {
-      if (edit.has_fixed_snapshot()) {
+      if (edit.has_fixed_snapshot() || !session.can_restore()) {
         throw;
       }
     }
     transaction.rollback_to(runs_own_transactions(statement) ? txn::Savepoint() : start);
     context.session.rolled_back_to_savepoint();
+    session.restore();
     runtime::yield_point();
   }
 } catch (SqlError& error) {

@@ -15,6 +15,14 @@
 
 namespace baton::sql::ddl {
 
+// The session as it was before an attempt that may be given up, apart from rows, locks and shapes.
+struct SessionMark {
+  // Whether nothing has happened since that restore() cannot undo, such as a setval().
+  std::function<bool()> can_restore;
+  // Puts back the settings, the notifications, currval and lastval.
+  std::function<void()> restore;
+};
+
 struct Context {
   catalog::Session& session;
   const catalog::SessionFacts& facts;
@@ -54,6 +62,7 @@ struct Context {
   std::vector<catalog::Oid>* saved = nullptr;
   // If set, it gets each relation as it is locked to be changed.
   std::vector<catalog::Oid>* altered = nullptr;
+  std::function<SessionMark()> mark_session;
   // If set, it rises whenever the statement calls a routine.
   const std::uint64_t* calls_made = nullptr;
   // A change of temporary objects goes by the snapshot's shapes, and so does the host's catalog.

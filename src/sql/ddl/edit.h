@@ -115,6 +115,9 @@ class Edit {
   void hold(std::uint64_t object);
   // Keeps a relation from changing or being dropped, as it was in `seen`, or throws Outdated.
   void rely_on(Oid relation, const catalog::Catalog& seen);
+  // Throws 0A000 if a definition may not name it, or its row type, since the cluster can still go
+  // back to a release that lacks it. Null passes.
+  void require_in_every_release(const Table* table);
 
   // Locks the schema that a new relation goes in against being dropped.
   Oid schema_for(const ast::QualifiedName& name);

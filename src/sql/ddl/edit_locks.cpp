@@ -122,14 +122,17 @@ void Edit::hold(std::uint64_t object) {
   }
 }
 
+void Edit::require_in_every_release(const Table* table) {
+  if (table != nullptr && table->kind == TableKind::kSystem && table->name == "baton_snapshots" &&
+      transaction().store().log().version() < txn::kVersionOfKeptSnapshots) {
+    throw unsupported("a definition that uses baton_snapshots before cluster version 6");
+  }
+}
+
 void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
   const Table* table = seen.find_relation(relation).table;
   if (table == nullptr || table->kind == TableKind::kSystem) {
-    if (table != nullptr && table->name == "baton_snapshots" &&  // The last release lacks it.
-        transaction().store().log().version() < txn::kVersionOfKeptSnapshots) {
-      throw unsupported("a definition that uses baton_snapshots before cluster version 6");
-    }
-    return;
+    return require_in_every_release(table);
   }
   authority(*catalog()).require(*seen.find_schema(table->schema), catalog::kUsage);
   hold(table->oid);

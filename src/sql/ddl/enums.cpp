@@ -390,6 +390,7 @@ void rely_on_objects(Edit& edit, const std::vector<Oid>& objects, const std::vec
   for (const Oid oid : objects) {
     edit.hold(oid);
     const CatalogPtr newest = edit.catalog();
+    edit.require_in_every_release(newest->find_table(oid));
     if (newest->find_enum(oid) == nullptr && newest->find_routine(oid) == nullptr &&
         newest->find_table(oid) == nullptr && std::ranges::count(known, oid) == 0) {
       throw SqlError(sqlstate::kUndefinedObject, "type or function {} was concurrently dropped",

@@ -22,7 +22,6 @@
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/shared_scan.h"
-#include "sql/exec/crew.h"
 #include "sql/exec/row_expression.h"
 #include "sql/exec/sorter.h"
 #include "txn/store.h"
@@ -40,14 +39,14 @@ txn::TreeKind tree_kind_of(const Table& table) {
   return table.is_temporary() ? txn::TreeKind::kPrivate : txn::TreeKind::kLogged;
 }
 
-// `check` is called for each piece of the table, perhaps on another fiber.
+// `check` is called for each range of the table, perhaps on another fiber.
 void check_rows(Edit& edit, const txn::View& view, const Table& table, catalog::Columns columns,
                 bool shared, absl::FunctionRef<void(RowCursor&, const txn::View&)> check) {
   if (!has_storage(table)) {
     return;
   }
   runtime::Progress progress(pass_over(view, table, "validating a constraint"));
-  SharedScan(edit, view, table, shared).run([&](std::size_t /*piece*/, const txn::KeyRange& range) {
+  SharedScan(edit, view, table, shared).run([&](std::size_t /*lane*/, const txn::KeyRange& range) {
     RowCursor rows(view, table, columns, range);
     rows.count_rows_in(progress);
     check(rows, view);
@@ -199,13 +198,13 @@ void choose_to_store_included(const Edit& edit, const Table& table, Index& index
 
 // Keys that cut the index into ranges of about equal size, going by rows from all over the table.
 std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, const Table& table,
-                                   catalog::IndexEntries& entries, std::size_t pieces) {
+                                   catalog::IndexEntries& entries, std::size_t lanes) {
   constexpr std::size_t kWorkspaceForSorter = 2 << 20;  // It gets half.
   constexpr std::size_t kPlacesForRange = 16;
   constexpr int kRowsAtPlace = 8;
   constexpr int kKeysOfRow = 64;
   const std::size_t ranges =
-      std::min(pieces, edit.context().workspace.memory_bytes() / (pieces * kWorkspaceForSorter));
+      std::min(lanes, edit.context().workspace.memory_bytes() / (lanes * kWorkspaceForSorter));
   if (ranges <= 1 || edit.context().watch_room) {
     return {};
   }
@@ -253,10 +252,12 @@ class SideBuild {
   catalog::SideInserts inserts_;
 };
 
-// There are sorters for each range between the cuts. `duplicate` makes the error for an entry whose
-// key has been seen already. That can need the session, which the ranges' fibers must not use.
-TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::string>& cuts,
-                    std::span<Sorters> sorters, const Index& index, std::uint64_t entries,
+// There are sorters for each range between the cuts, and with any cuts a `scan` whose fibers fill
+// them. `duplicate` makes the error for an entry whose key has been seen already. That can need the
+// session, which those fibers must not use.
+TreeId build_sorted(Edit& edit, const Table& table, SharedScan* scan,
+                    const std::vector<std::string>& cuts, std::span<Sorters> sorters,
+                    const Index& index, std::uint64_t entries,
                     absl::FunctionRef<SqlError(const txn::Entry&)> duplicate,
                     SideBuild* sides = nullptr) {
   struct Duplicate : std::exception {
@@ -296,10 +297,9 @@ TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::strin
       return sides != nullptr ? sides->take(*entry)
                               : txn::Entry{by_words(entry->key), by_words(entry->value)};
     });
-    return true;
   };
   try {
-    cuts.empty() ? fill(0) : exec::Crew(cuts.size()).run(0, sorters.size(), fill);
+    scan != nullptr ? scan->share(sorters.size(), fill) : fill(0);
   } catch (const Duplicate& found) {
     throw duplicate({found.key, found.value});
   }
@@ -416,7 +416,7 @@ TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, con
   }
   sorter.finish();
   return build_sorted(
-      edit, table, {}, sorters, *table.primary_key(), progress.done(),
+      edit, table, nullptr, {}, sorters, *table.primary_key(), progress.done(),
       [&](const txn::Entry& entry) {
         return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
       },
@@ -541,19 +541,19 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   choose_to_store_included(edit, table, index);
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
-  const SharedScan scan(
+  SharedScan scan(
       edit, view, table,
       index.readable && !catalog::calls_routines(index));  // Not while writers need the cores.
   catalog::IndexEntries samples(table, index, compiler);
-  const std::vector<std::string> cuts = cut_index(edit, view, table, samples, scan.pieces());
-  std::vector<Sorters> sorters(cuts.size() + 1);  // By range of the index, then piece of the table.
+  const std::vector<std::string> cuts = cut_index(edit, view, table, samples, scan.lanes());
+  std::vector<Sorters> sorters(cuts.size() + 1);  // By range of the index, then lane of the scan.
   for (Sorters& of_range : sorters) {
-    while (of_range.size() < scan.pieces()) {
-      of_range.emplace_back(edit.context().workspace, std::nullopt, sorters.size() * scan.pieces());
+    while (of_range.size() < scan.lanes()) {
+      of_range.emplace_back(edit.context().workspace, std::nullopt, sorters.size() * scan.lanes());
     }
   }
   runtime::Progress progress(pass_over(view, table, "building index: scanning table"));
-  scan.run([&](std::size_t piece, const txn::KeyRange& range) {
+  scan.run([&](std::size_t lane, const txn::KeyRange& range) {
     catalog::IndexEntries entries(table, index, compiler);
     std::string buffer;
     RowCursor rows(view, table, index.uses, range);
@@ -564,14 +564,16 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
             const auto above = std::ranges::upper_bound(
                 cuts, entry.key,
                 [](std::string_view a, std::string_view b) { return comes_before(a, b); });
-            sorters[above - cuts.begin()][piece].add(entry.key, entry.value);
+            sorters[above - cuts.begin()][lane].add(entry.key, entry.value);
           });
     }
-    std::ranges::for_each(sorters, [&](Sorters& of_range) { of_range[piece].finish(); });
+  });
+  scan.share(scan.lanes(), [&](std::size_t lane) {
+    std::ranges::for_each(sorters, [&](Sorters& of_range) { of_range[lane].finish(); });
   });
   schedule_point("ddl.index.scanned");
   index.tree = build_sorted(
-      edit, table, cuts, sorters, index, progress.done(), [&](const txn::Entry& entry) {
+      edit, table, &scan, cuts, sorters, index, progress.done(), [&](const txn::Entry& entry) {
         std::string buffer;
         const bool found = view.of(table.tree).read(entry.value, buffer);
         CHECK(found, "a row of table {} vanished from a view", table.oid);

@@ -61,6 +61,13 @@ class Accumulator {
     }
     return is_putting_off_ ? result_with_rest(group, arena) : plain_result(group, arena);
   }
+  // Whether results() may take that one's place in this pass. Each result is then small, and needs
+  // nothing but its own state.
+  bool has_plain_results() const { return !may_put_off(call_) && !gives_states_; }
+  // As result() for each group.
+  void results(std::span<char* const> groups, Arena& arena, Value* out) const {
+    function_.finish_each(groups, offset_, arena, out);
+  }
 
  private:
   class SeenValues;

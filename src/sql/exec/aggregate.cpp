@@ -1,4 +1,5 @@
 // Aggregation: of all rows, by hashing, or of sorted rows.
+#include <array>
 #include <cstring>
 #include <deque>
 #include <utility>
@@ -139,10 +140,34 @@ class GroupAggregate final : public Accumulating {
     }
     wanted = std::min(wanted, table.size() - next_group_);
     output_.reserve(wanted);
+    if (std::ranges::all_of(calls_, &Accumulator::has_plain_results)) {
+      return give_by_columns(wanted);
+    }
     std::size_t rows = 0;
     for (; rows < wanted && arena_.reserved_bytes() <= kBatchBytes; ++rows) {
       char* group = table.group(next_group_++);
       give({table.key_of(group), step_.keys.size()}, group, rows);
+    }
+    return output_.batch(rows);
+  }
+
+  Batch give_by_columns(std::size_t most) {
+    constexpr std::size_t kGroupsAtOnce = 64;
+    const KeyTable& table = grouper_.table();
+    std::array<char*, kGroupsAtOnce> room;
+    std::size_t rows = 0;
+    while (rows < most && arena_.reserved_bytes() <= kBatchBytes) {
+      const std::span groups(room.data(), std::min(room.size(), most - rows));
+      std::ranges::generate(groups, [&] { return table.group(next_group_++); });
+      Value* const* column = output_.starts().data();
+      for (std::size_t part = 0; part < step_.keys.size(); ++part) {
+        std::ranges::transform(groups, *column++ + rows,
+                               [&](const char* group) { return table.key_of(group)[part]; });
+      }
+      for (const Accumulator& call : calls_) {
+        call.results(groups, arena_, *column++ + rows);
+      }
+      rows += groups.size();
     }
     return output_.batch(rows);
   }

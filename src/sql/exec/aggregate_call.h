@@ -49,6 +49,16 @@ class AggregateFunction {
     return aggregate_.finish({state_.functions_in(arena), args_, result_type_}, state);
   }
 
+  // As finish(), for the state at that offset of each group.
+  void finish_each(std::span<char* const> groups, std::size_t offset, Arena& arena,
+                   Value* out) const {
+    const types::Call call{state_.functions_in(arena), args_, result_type_};
+    const auto finish_one = aggregate_.finish;
+    for (const char* group : groups) {
+      *out++ = finish_one(call, group + offset);
+    }
+  }
+
  private:
   types::Call call_with(const Batch& args, Arena& scratch) {
     for (std::size_t i = 0; i < args_.size(); ++i) {

@@ -232,6 +232,14 @@ inline char* KeyTable::search(const Batch& keys, std::size_t row, bool may_add) 
   return added;
 }
 
+// Where many keys are new, a guess would only have each of them searched for twice.
+[[gnu::flatten]] void KeyTable::find_or_add_each(const Batch& keys) {
+  char** const found = found_.reserve(keys.rows);
+  for (std::size_t row = 0; row < keys.rows; ++row) {
+    found[row] = search(keys, row, true);
+  }
+}
+
 char* const* KeyTable::look_up(const Batch& keys, bool may_add) {
   hash(keys);
   // A second batch shows that the input is not tiny, and so that growing by steps would cost more.
@@ -241,9 +249,11 @@ char* const* KeyTable::look_up(const Batch& keys, bool may_add) {
     prefetch_slots(keys.rows);
   }
   added_.reserve(keys.rows);
-  added_count_ = 0;
-  const Guesses guesses = guess_groups(keys.rows);
-  if ((!guesses.all_exact && !check_guesses(keys)) || (may_add && !guesses.all_found)) {
+  const bool many_were_new = std::exchange(added_count_, 0) > keys.rows / 4;
+  if (may_add && many_were_new && slots_.size() <= kSlotsInCache) {
+    find_or_add_each(keys);
+  } else if (const Guesses guesses = guess_groups(keys.rows);
+             (!guesses.all_exact && !check_guesses(keys)) || (may_add && !guesses.all_found)) {
     for (std::size_t row = 0; row < keys.rows; ++row) {
       found_[row] = found_[row] != nullptr ? found_[row] : search(keys, row, may_add);
     }

@@ -83,6 +83,7 @@ class KeyTable {
   Guesses guess_groups(std::size_t rows);
   bool check_guesses(const Batch& keys);
   char* search(const Batch& keys, std::size_t row, bool may_add);
+  void find_or_add_each(const Batch& keys);
   void prefetch_slots(std::size_t rows) const;
   bool has_key(const char* group, const Batch& keys, std::size_t row) const;
   char* add(const Batch& keys, std::size_t row);

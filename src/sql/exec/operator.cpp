@@ -112,6 +112,17 @@ Batch Operator::next(std::size_t limit) {
   return batch;
 }
 
+void Operator::skip(std::size_t rows) {
+  const std::size_t passed = pass_over(rows);
+  if (activity_ != nullptr) [[unlikely]] {
+    activity_->rows += passed;
+  }
+  for (rows -= passed; rows != 0;) {
+    const Batch skipped = next(std::min(rows, kBatchRows));
+    rows = skipped ? rows - skipped.rows : 0;
+  }
+}
+
 bool Operator::rest() {
   arena_.reset();
   work_since_yield_ = 0;

@@ -21,6 +21,9 @@ class Operator : public RowSource {
   // Includes a yield point now and then.
   Batch next(std::size_t limit) final;
 
+  // Throws the first so many rows away. Call it before next().
+  void skip(std::size_t rows);
+
   // After open(): no more than this many rows will be read in all.
   virtual void limit_total(std::size_t /*rows*/) {}
 
@@ -44,6 +47,9 @@ class Operator : public RowSource {
 
   // `wanted` is a hint: the batch may be larger, up to kBatchRows. Not called again after the end.
   virtual Batch produce(std::size_t wanted) = 0;
+
+  // Moves past up to so many rows if that is cheaper than producing them. Returns how many.
+  virtual std::size_t pass_over(std::size_t /*rows*/) { return 0; }
 
   // Lets go of the run's data. Returns false if what is left should not be kept either.
   virtual bool release() { return true; }

@@ -56,6 +56,9 @@ RowRecheck::RowRecheck(const Recheck& recheck, State& state, Layout input)
     const std::vector<ColumnId> ids = table_columns(*table, ColumnSet(layout_) & stored);
     const std::vector<catalog::ColumnPosition> columns = column_positions(table->columns, ids);
     tables_.push_back({{*table->table, columns}, columns, positions_of(layout_, ids)});
+    if (state.plan->statement.hashes_rows) {
+      tables_.back().hashed_row = positions_of(layout_, {&table->row, 1}).front();
+    }
   }
   for (const Recheck::Step& step : recheck.steps) {
     steps_.push_back(compile(step));
@@ -85,6 +88,10 @@ void RowRecheck::replace(std::size_t table, const catalog::Table& holder, const 
   tables_[table].reader.of(holder).read(entry, source, arena, decoded_.data());
   for (std::size_t i = 0; i < positions.size(); ++i) {
     row_[positions[i]] = decoded_[i];
+  }
+  if (const std::optional<std::size_t> position = tables_[table].hashed_row) {
+    catalog::RowLayouts layouts(holder);
+    row_[*position] = pack_hashed_row(holder, layouts, entry, source, arena);
   }
 }
 

@@ -1,6 +1,7 @@
 // READ COMMITTED's second look at a row that another transaction changed after the view was taken.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,7 +36,8 @@ class RowRecheck {
   struct Table {
     catalog::PartitionReader reader;
     std::vector<catalog::ColumnPosition> columns;
-    std::vector<std::size_t> positions;  // Of those, in the row.
+    std::vector<std::size_t> positions;     // Of those, in the row.
+    std::optional<std::size_t> hashed_row;  // Where its Scan::row is, if ctid may come from that.
   };
   struct Step {
     const plan::Recheck::Step* plan;

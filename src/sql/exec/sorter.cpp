@@ -17,6 +17,7 @@ constexpr std::size_t kMaxMergeWidth = 64;
 constexpr std::size_t kMergeBytes = 16 << 20;
 constexpr std::size_t kLeastMergeBytes = 1 << 20;
 constexpr std::size_t kBlockBytes = 64 << 10;  // A merge holds a block or a record of each run.
+constexpr std::size_t kMostBlocksInWrite = 8;
 // Above this, picking the best records again and again costs more than sorting them all.
 constexpr std::size_t kMaxKeptRecords = 100'000;
 constexpr std::size_t kMinRecordsBetweenTrims = 32;
@@ -124,7 +125,7 @@ class Sorter::Impl {
     const std::size_t width = reserve_merge();
     while (runs_.size() > width) {
       RunMerge merge(take_runs(std::min(width, runs_.size() - width + 1)));
-      SpillStream& run = runs_.emplace_back(file_);
+      SpillStream& run = start_run(width * kBlockBytes);
       while (const std::optional<txn::Entry> entry = merge.next()) {
         write_record(run, entry->key, entry->value);
         pace();
@@ -173,12 +174,20 @@ class Sorter::Impl {
     records_ = std::move(kept);
   }
 
+  // Its unwritten blocks take at most a quarter as much as the sorter holds anyway.
+  SpillStream& start_run(std::size_t held_bytes) {
+    SpillStream& run = runs_.emplace_back(file_);
+    run.write_in_batches_of(
+        std::clamp<std::size_t>(held_bytes / (4 * kBlockBytes), 1, kMostBlocksInWrite));
+    return run;
+  }
+
   void spill() {
     radix_sort(entries_);
     if (!file_) {
       file_ = std::make_shared<SpillFile>(workspace_);
     }
-    SpillStream& run = runs_.emplace_back(file_);
+    SpillStream& run = start_run(records_.reserved_bytes() + entries_.size() * sizeof(SortEntry));
     for (std::size_t i = 0; i < entries_.size(); ++i) {
       const SortEntry& entry = visit(i);
       largest_record_ = std::max(largest_record_, entry.key().size() + entry.value().size());

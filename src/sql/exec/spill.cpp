@@ -8,14 +8,33 @@
 
 namespace baton::sql::exec {
 
+void SpillStream::end_block() {
+  unwritten_.push_back(std::exchange(block_, {}));
+  if (unwritten_.size() >= blocks_in_write_) {
+    flush();
+  } else {
+    block_.reserve(unwritten_.back().capacity());
+  }
+}
+
 void SpillStream::flush() {
-  blocks_.push_back(file_->append(block_));
+  const std::vector<std::string_view> blocks(unwritten_.begin(), unwritten_.end());
+  std::uint64_t offset = file_->append(blocks);
+  for (const std::string_view block : blocks) {
+    blocks_.push_back({offset, block.size()});
+    offset += SpillFile::stored_bytes(1, block.size());
+  }
+  block_ = std::move(unwritten_.back());
   block_.clear();
+  unwritten_.clear();
   runtime::heap::make_room();
 }
 
 void SpillStream::end_writing() {
   if (!block_.empty()) {
+    unwritten_.push_back(std::exchange(block_, {}));
+  }
+  if (!unwritten_.empty()) {
     flush();
   }
   block_.shrink_to_fit();
@@ -26,7 +45,8 @@ bool SpillStream::advance() {
     if (blocks_[blocks_read_].bytes > block_.capacity()) {
       runtime::heap::make_room(blocks_[blocks_read_].bytes);
     }
-    file_->read(blocks_[blocks_read_++], block_);
+    const Extent extent = blocks_[blocks_read_++];
+    file_->read(extent, block_, blocks_read_ < blocks_.size() ? blocks_[blocks_read_] : Extent());
     in_ = ByteReader(block_);
   }
   return !in_.done();

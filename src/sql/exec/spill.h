@@ -21,11 +21,14 @@ class SpillStream {
   explicit SpillStream(std::shared_ptr<SpillFile> file, std::size_t block_bytes = kBlockBytes)
       : file_(std::move(file)), block_bytes_(block_bytes) {}
 
+  // Lets so many blocks gather in memory for each write, which has to wait for another thread.
+  void write_in_batches_of(std::size_t blocks) { blocks_in_write_ = blocks; }
+
   // Append a record's bytes to this, then call end_record().
   std::string& out() { return block_; }
   void end_record() {
     if (block_.size() >= block_bytes_) {
-      flush();
+      end_block();
     }
   }
   void end_writing();
@@ -41,10 +44,13 @@ class SpillStream {
   }
 
  private:
+  void end_block();
   void flush();
 
   std::shared_ptr<SpillFile> file_;
   std::size_t block_bytes_;
+  std::size_t blocks_in_write_ = 1;
+  std::vector<std::string> unwritten_;
   std::vector<Extent> blocks_;
   std::size_t blocks_read_ = 0;
   std::string block_;

@@ -96,15 +96,15 @@ void SpillFile::write(std::uint64_t offset, std::span<const std::string_view> bl
 }
 
 void SpillFile::read(std::uint64_t offset, std::span<const std::size_t> lengths,
-                     std::string& joined) const {
+                     std::string& joined, Extent next) const {
   const std::size_t bytes = std::reduce(lengths.begin(), lengths.end());
   joined.resize(stored_bytes(lengths.size(), bytes));
-  read(offset, lengths, std::span(joined));
+  read(offset, lengths, std::span(joined), next);
   joined.resize(bytes);
 }
 
 void SpillFile::read(std::uint64_t offset, std::span<const std::size_t> lengths,
-                     std::span<char> room) const {
+                     std::span<char> room, Extent next) const {
   const runtime::Waiting waiting(kRead);
   runtime::run_blocking([&] {
     try {
@@ -114,6 +114,9 @@ void SpillFile::read(std::uint64_t offset, std::span<const std::size_t> lengths,
       throw;
     }
     require_whole();
+    if (next.bytes > 0) {
+      file_.read_ahead(next.offset, stored_bytes(1, next.bytes));
+    }
   });
 }
 

@@ -40,12 +40,15 @@ class SpillFile {
   }
 
   // Only whole blocks can be read. Throws XX001 if the disk gives back anything else.
-  void read(Extent extent, std::string& block) const {
-    read(extent.offset, {&extent.bytes, 1}, block);
+  // The disk starts on the `next` block meanwhile, if one is named.
+  void read(Extent extent, std::string& block, Extent next = {}) const {
+    read(extent.offset, {&extent.bytes, 1}, block, next);
   }
   // Joins blocks that were appended together.
-  void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::string& joined) const;
-  void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::span<char> room) const;
+  void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::string& joined,
+            Extent next = {}) const;
+  void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::span<char> room,
+            Extent next = {}) const;
 
   // Empties the process's largest file, whose query then fails with 53100 if it uses it again.
   // Returns false if there was none. It blocks the thread.

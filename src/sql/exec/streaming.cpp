@@ -176,9 +176,8 @@ class Limit final : public Operator {
     if (to_give_ == 0) {
       return may_tie_ ? next_ties(wanted) : Batch();
     }
-    while (to_skip_ != 0) {
-      const Batch skipped = input().next(std::min(to_skip_, kBatchRows));
-      to_skip_ = skipped ? to_skip_ - skipped.rows : 0;
+    if (to_skip_ != 0) {
+      input().skip(std::exchange(to_skip_, 0));
     }
     const Batch batch = input().next(std::min(to_give_, wanted));
     to_give_ -= batch.rows;

@@ -101,22 +101,22 @@ void EntryDecoder::decode(std::span<const txn::Entry> entries, std::size_t scann
     decode_included(entries, view, arena, out);
   }
   for (std::size_t row = 0; with_row_ && row < entries.size(); ++row) {
-    out[columns_.size() - 1][row] = bound::pack_entry(
-        table_.oid, entries[row], arena,
-        hashed_layouts_ ? hash_if_apart(entries[row], source, arena) : std::nullopt);
+    out[columns_.size() - 1][row] =
+        hashed_layouts_ ? pack_hashed_row(table_, *hashed_layouts_, entries[row], source, arena)
+                        : bound::pack_entry(table_.oid, entries[row], arena);
   }
 }
 
-std::optional<std::uint64_t> EntryDecoder::hash_if_apart(const txn::Entry& entry,
-                                                         catalog::LargeValueSource source,
-                                                         Arena& arena) {
-  const catalog::RowLayout& layout = hashed_layouts_->of(entry.value);
+Value pack_hashed_row(const catalog::Table& table, catalog::RowLayouts& layouts,
+                      const txn::Entry& entry, catalog::LargeValueSource source, Arena& arena) {
+  const catalog::RowLayout& layout = layouts.of(entry.value);
   if (!catalog::has_side_entry(layout, entry.value)) {
-    return std::nullopt;
+    return bound::pack_entry(table.oid, entry, arena);
   }
   const std::string whole = catalog::with_values_inline(
-      layout, entry.value, source.read_side(table_.large_value_tree, entry.key, arena));
-  return bound::hash_of_row(bound::pack_entry(table_.oid, {entry.key, whole}, arena));
+      layout, entry.value, source.read_side(table.large_value_tree, entry.key, arena));
+  const Value with_values = bound::pack_entry(table.oid, {entry.key, whole}, arena);
+  return bound::pack_entry(table.oid, entry, arena, bound::hash_of_row(with_values));
 }
 
 void EntryDecoder::decode_keys(std::span<const txn::Entry> entries, Arena& arena,

@@ -20,6 +20,10 @@ using bound::unpack_entry;
 // The scanned table, or its partition that has the row.
 const catalog::Table& holder_of(Value row, const catalog::Table& scanned, const plan::Plan& plan);
 
+// The value of Scan::row for an entry of that table, in a statement that hashes its rows.
+Value pack_hashed_row(const catalog::Table& table, catalog::RowLayouts& layouts,
+                      const txn::Entry& entry, catalog::LargeValueSource source, Arena& arena);
+
 // Those of `columns` that a table has, with its row column last.
 std::vector<ColumnId> table_columns(const bound::Scan& table, const bound::ColumnSet& columns);
 
@@ -61,8 +65,6 @@ class EntryDecoder {
     std::optional<std::size_t> column;
   };
 
-  std::optional<std::uint64_t> hash_if_apart(const txn::Entry& entry,
-                                             catalog::LargeValueSource source, Arena& arena);
   void decode_keys(std::span<const txn::Entry> entries, Arena& arena, std::span<Value* const> out);
   void decode_included(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
                        std::span<Value* const> out);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/task.h"
+#include "sql/exec/ctid_ranges.h"
 #include "sql/exec/entry_filter.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/operator.h"
@@ -44,6 +45,9 @@ class TableScan final : public Operator {
     if (!step.searches.empty()) {
       tokens_ = std::make_unique<TokenScan>(step, state);
     }
+    if (step.ctids && !step.spread_number) {
+      ctids_ = std::make_unique<CtidRanges>(*step.ctids, state);
+    }
     if (!is_lookup_ || !std::ranges::all_of(step.prefix, &plan::KeyMatch::is_single)) {
       expect_rows_of(*step.table->table);
     }
@@ -68,7 +72,7 @@ class TableScan final : public Operator {
       return;
     }
     uses_->add(Usage::kScans);
-    ranges_.start();
+    ctids_ ? ctids_->start() : ranges_.start();
     in_range_ = false;
     more_keys_ = is_lookup_ && ranges_.advance();
   }
@@ -162,13 +166,41 @@ class TableScan final : public Operator {
       if (run_.size() != 0 || (in_range_ && uses_stripes() && end_stripe_of_rows())) {
         continue;
       }
-      in_range_ = step_.source == plan::PieceSource::kNone && ranges_.advance();
-      if (!in_range_) {
+      if (!enter_next_range()) {
         break;
       }
-      scan_range(ranges_.range());
     }
     return {};
+  }
+
+  // Returns false if there is none.
+  bool enter_next_range() {
+    if (step_.source != plan::PieceSource::kNone) {
+      return in_range_ = false;
+    }
+    const std::optional<txn::KeyRange> range = ctids_              ? ctids_->next()
+                                               : ranges_.advance() ? std::optional(ranges_.range())
+                                                                   : std::nullopt;
+    in_range_ = range.has_value();
+    if (range) {
+      scan_range(*range);
+    }
+    return in_range_;
+  }
+
+  // Each entry of an index that this snapshot sees stands for one row, which need not be fetched.
+  std::size_t pass_over(std::size_t rows) override {
+    std::size_t left = rows;
+    while (fetcher_ && !is_lookup_ && !filter_ && left > 0) {
+      const std::size_t count = in_range_ ? scan_->next(std::min(left, kBatchRows)).size() : 0;
+      if (count == 0 && !enter_next_range()) {
+        break;
+      }
+      left -= count;
+    }
+    uses_->add(Usage::kRowsRead, rows - left);
+    state_.spend(plan::cost::kScanRow * (rows - left));
+    return rows - left;
   }
 
   bool uses_stripes() const { return step_.uses_stripes && is_narrow_ && !tokens_; }
@@ -229,7 +261,8 @@ class TableScan final : public Operator {
     if (is_searching_) {
       return stop_following();
     }
-    if (!fetcher_) {  // Only rows that come in the table's own order are worth a second scan.
+    // Only runs of rows in the table's own order are worth a second scan.
+    if (!fetcher_ && !ctids_) {
       decoder_.follow(state_.view(), range);
       if (filter_) {
         filter_->follow(range);
@@ -271,14 +304,16 @@ class TableScan final : public Operator {
     }
     run_ = {};
     chunks_.reset();
-    return std::max({ranges_.release(), filter_ ? filter_->capacity() : 0,
-                     fetcher_ ? fetcher_->capacity() : 0}) <= kKeptRows;
+    return std::max({ranges_.release(), ctids_ ? ctids_->release() : 0,
+                     filter_ ? filter_->capacity() : 0, fetcher_ ? fetcher_->capacity() : 0}) <=
+           kKeptRows;
   }
 
   const plan::TableScan& step_;
   const bool is_lookup_;
   txn::ReadUse use_ = txn::ReadUse::kResult;
   KeyRanges ranges_;
+  std::unique_ptr<CtidRanges> ctids_;  // If it has these, they take the place of those.
   std::optional<RowFetcher> fetcher_;
   std::optional<EntryFilter> filter_;
   EntryDecoder decoder_;

@@ -53,6 +53,9 @@ class StepDescriber {
                                table_name(*scan.table));
       field("Node Type", "Index Scan");
       field("Index Name", index);
+    } else if (scan.ctids) {
+      out_.title = "Tid Scan on " + table_name(*scan.table);
+      field("Node Type", "Tid Scan");
     } else if (scan.index == nullptr || (scan.index->is_primary() && whole && !backward)) {
       out_.title = "Seq Scan on " + table_name(*scan.table);
       field("Node Type", "Seq Scan");

@@ -89,7 +89,7 @@ double Estimator::range_count(const TableScan& scan) {
     const double rows = table_rows(*scan.table->table);
     ranges = 2 * distinct_values(*plan_.statement.reference(first)).value_or(rows);
   }
-  for (const KeyMatch& match : scan.prefix) {
+  for (const KeyMatch& match : scan.ctids ? std::span(&*scan.ctids, 1) : std::span(scan.prefix)) {
     ranges *= match.kind == KeyMatch::Kind::kArrayElements
                   ? length_of(*match.values.front())
                   : std::max<double>(1, match.values.size());
@@ -307,6 +307,16 @@ std::optional<double> Estimator::values_joined_with(const Expr& key, const Expr&
   const ColumnId others = other.as<bound::ColumnRef>()->id;
   const double within = 1 - fraction_before({own}, others) - fraction_before({own, true}, others);
   return std::min(*all, std::max(*all * std::max(within, 2 * kRareFraction), left->second));
+}
+
+double Estimator::fraction_sharing_commonest(const Expr& left, const Expr& right) {
+  const auto column_of = [this](const Expr& side) {
+    const Facts* facts = facts_of(side);
+    return facts != nullptr ? std::optional(std::pair(facts->table, facts->position))
+                            : std::nullopt;
+  };
+  const ColumnSample* sample = column_of(left) == column_of(right) ? sample_of(left) : nullptr;
+  return sample != nullptr ? sample->commonest_fraction() * sample->commonest_fraction() : 0;
 }
 
 double Estimator::comparison_fraction(const Comparison& comparison) {
@@ -579,7 +589,7 @@ double Estimator::share_within(const TableScan& scan) {
 }
 
 double Estimator::scanned_entries(const TableScan& scan) {
-  if (scan.is_lookup()) {
+  if (scan.is_lookup() || scan.ctids) {
     return range_count(scan);
   }
   const double rows = table_rows(*scan.table->table);

@@ -61,6 +61,10 @@ class Estimator {
   double selectivity(const Expr& condition);
   double selectivity(const Conditions& conditions);
 
+  // If both are one column of the same table: of all pairs of its rows, those that have its
+  // commonest value on both sides. Otherwise zero.
+  double fraction_sharing_commonest(const Expr& left, const Expr& right);
+
   // Of the rows in that order, those that come before every value of `other`.
   double fraction_before(const SortKey& key, ColumnId other);
 

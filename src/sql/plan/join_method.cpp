@@ -123,6 +123,13 @@ class MethodFinder {
            dropped / rows * std::min(avoidable, 0.8 * probe.estimate.total);
   }
 
+  // A table that is joined with itself pairs each row of a common value with every other, and tests
+  // all those pairs. An index that has the other conditions' columns too would pass over them.
+  double cost_of_common_value(const Comparison& key, const Node& right, std::size_t tests) const {
+    return left_.estimate.rows * right.estimate.rows * cost::kExpression * tests *
+           planner_.estimator().fraction_sharing_commonest(*key.left, *key.right);
+  }
+
   NodePtr hash_join(const NodePtr& right, bool build_left) const {
     HashJoin join{.pairs = !only_tests(step_.kind),
                   .probe_rows = step_.kind == JoinKind::kInner  ? Lone::kNone
@@ -132,11 +139,13 @@ class MethodFinder {
                   .keeps_table = !build_left && step_.right.is_invariant()};
     std::vector<NamedExpr> left_keys;
     std::vector<NamedExpr> right_keys;
+    std::vector<Comparison> keys;
     Conditions rest;
     for (const ExprPtr& condition : step_.conditions) {
       const auto equality = as_equality(*condition, left_columns_, step_.right.columns());
       if (equality && free_columns(*equality->left).overlaps(left_columns_) &&
           step_.right.columns().contains(free_columns(*equality->right))) {
+        keys.push_back(*equality);
         join.probe_keys.push_back(key_column(equality->left, left_, left_keys));
         join.build_keys.push_back(key_column(equality->right, *right, right_keys));
         join.keeps_table &= !usage_of(*equality->right).has_subquery;
@@ -145,6 +154,9 @@ class MethodFinder {
       }
     }
     const bool has_keys = !join.probe_keys.empty();
+    const double wasted = join.pairs && keys.size() == 1 && !rest.empty()
+                              ? cost_of_common_value(keys.front(), *right, rest.size())
+                              : 0;
     join.condition = all_of(std::move(rest));
     NodePtr probe = planner_.project(step_.left, left_columns_, left_keys);
     NodePtr build = planner_.project(right, step_.right.columns(), right_keys);
@@ -157,7 +169,7 @@ class MethodFinder {
     const double built = (build->estimate.total + build->estimate.rows * cost::kHashInsert) /
                          (join.keeps_table ? planner_.expected_runs() : 1);
     const double total = built + probe->estimate.total + cost_of_probing(join, *probe, *build) +
-                         pairs * cost::kJoinedRow;
+                         pairs * cost::kJoinedRow + wasted;
     const bool streams = join.pairs || !build_left;
     const Estimate estimate{rows_, streams ? built + probe->estimate.startup : total, total};
     return make_node({std::move(join), {probe, build}, output(*right), estimate});

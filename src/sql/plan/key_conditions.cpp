@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/bind/syntax_functions.h"
 #include "sql/plan/implications.h"
 #include "types/ordering.h"
 #include "types/scan.h"
@@ -67,13 +68,54 @@ std::string like_bound(const Expr& condition, bool low) {
   return prefix;
 }
 
+ColumnSet columns_with_row(const bound::Scan& table) {
+  return ColumnSet(table.columns) | ColumnSet({&table.row, 1});
+}
+
 }  // namespace
 
+std::optional<KeyMatch> match_values(const Expr& condition,
+                                     absl::FunctionRef<bool(const Expr&)> is_key,
+                                     const ColumnSet& own) {
+  using enum KeyMatch::Kind;
+  std::optional<KeyMatch> match;
+  const auto* list = condition.as<bound::InList>();
+  const auto* any = condition.as<bound::ArrayCompare>();
+  if (const std::optional<Comparison> written = as_comparison(condition)) {
+    const Comparison test = is_key(*written->left) ? *written : written->mirrored();
+    if (test.op == Op::kEq && is_key(*test.left)) {
+      match = {kValues, {test.right}};
+    }
+  } else if (((list != nullptr && list->equals->comparison == Op::kEq) ||
+              (any != nullptr && !any->all && any->op->comparison == Op::kEq)) &&
+             is_key(*condition.args[0])) {
+    match = {list != nullptr ? kValues : kArrayElements,
+             {condition.args.begin() + 1, condition.args.end()}};
+  }
+  const auto reads_own = [&](const ExprPtr& value) { return usage_of(*value).read.overlaps(own); };
+  return match && std::ranges::none_of(match->values, reads_own) ? match : std::nullopt;
+}
+
+std::optional<KeyMatch> match_ctids(const bound::Scan& table, const Conditions& conditions) {
+  const auto is_ctid = [&](const Expr& expr) {
+    const auto* call = expr.as<bound::Call>();
+    if (call == nullptr || call->function != &binding::syntax_functions().version_of_row) {
+      return false;
+    }
+    const auto* row = expr.args[0]->as<bound::ColumnRef>();
+    return row != nullptr && row->id == table.row;
+  };
+  for (const ExprPtr& condition : conditions) {
+    if (std::optional<KeyMatch> match = match_values(*condition, is_ctid, columns_with_row(table));
+        match && !usage_of(*condition).is_volatile) {
+      return match;
+    }
+  }
+  return std::nullopt;
+}
+
 KeyMatcher::KeyMatcher(Planner& planner, const bound::Scan& table, const catalog::Index& index)
-    : planner_(planner),
-      table_(table),
-      index_(index),
-      own_(ColumnSet(table.columns) | ColumnSet({&table.row, 1})) {
+    : planner_(planner), table_(table), index_(index), own_(columns_with_row(table)) {
   for (const catalog::IndexPart& part : index.parts) {
     expressions_.push_back(
         part.column ? nullptr : bind_over_scan(planner, table, part.expression_sql, part.type));
@@ -104,9 +146,9 @@ std::optional<Comparison> KeyMatcher::compare_part(const Expr& condition, std::s
 
 std::optional<KeyMatch> KeyMatcher::match_part(const Expr& condition, std::size_t part) const {
   using enum KeyMatch::Kind;
-  if (const auto comparison = compare_part(condition, part)) {
-    return comparison->op == Op::kEq ? std::optional(KeyMatch{kValues, {comparison->right}})
-                                     : std::nullopt;
+  if (std::optional<KeyMatch> values =
+          match_values(condition, [&](const Expr& expr) { return is_part(expr, part); }, own_)) {
+    return values;
   }
   const bool is_negated = condition.as<bound::Not>() != nullptr;
   if (is_part(is_negated ? *condition.args[0] : condition, part)) {
@@ -115,22 +157,8 @@ std::optional<KeyMatch> KeyMatcher::match_part(const Expr& condition, std::size_
   if (condition.as<bound::Or>() != nullptr) {
     return match_alternatives(condition, part);
   }
-  if (condition.args.empty() || !is_part(*condition.args[0], part)) {
-    return std::nullopt;
-  }
-  std::vector<ExprPtr> rest(condition.args.begin() + 1, condition.args.end());
-  if (!std::ranges::all_of(rest, [&](const ExprPtr& item) { return is_fixed(*item); })) {
-    return std::nullopt;
-  }
-  if (const auto* list = condition.as<bound::InList>();
-      list != nullptr && list->equals->comparison == Op::kEq) {
-    return KeyMatch{kValues, std::move(rest)};
-  }
-  if (const auto* any = condition.as<bound::ArrayCompare>();
-      any != nullptr && !any->all && any->op->comparison == Op::kEq) {
-    return KeyMatch{kArrayElements, std::move(rest)};
-  }
-  if (condition.as<bound::IsNull>() != nullptr && index_.parts[part].nullable) {
+  if (condition.as<bound::IsNull>() != nullptr && is_part(*condition.args[0], part) &&
+      index_.parts[part].nullable) {
     return KeyMatch{kNull};
   }
   return std::nullopt;

@@ -1,6 +1,8 @@
 // Finds what a table's conditions say about one index's key.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <vector>
@@ -8,6 +10,15 @@
 #include "sql/plan/planner.h"
 
 namespace baton::sql::plan {
+
+// The values that the condition allows for the expression that `is_key` accepts, if it is an
+// equality, IN or = ANY, and they read none of the columns in `own`.
+std::optional<KeyMatch> match_values(const Expr& condition,
+                                     absl::FunctionRef<bool(const Expr&)> is_key,
+                                     const ColumnSet& own);
+
+// The same for the table's ctid, from the first of the conditions that names any.
+std::optional<KeyMatch> match_ctids(const bound::Scan& table, const Conditions& conditions);
 
 class KeyMatcher {
  public:

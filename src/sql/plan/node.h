@@ -78,6 +78,9 @@ struct TableScan {
   // For some of the filter's conditions, in a forward scan of the table's own tree. They only spare
   // it rows, so it is right without them.
   std::vector<TokenSearch> searches;
+  // The values that the filter allows for ctid, in a scan of all of the table's own tree that gives
+  // no order. These too only spare it rows.
+  std::optional<KeyMatch> ctids;
   // Its place among the scans that a Spread above shares out. It then reads only the current share.
   std::optional<std::uint32_t> spread_number;
 };

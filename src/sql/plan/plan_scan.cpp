@@ -66,6 +66,9 @@ class ScanPlanner {
             with_token_searches(planner_, paths_.front(), request_.filters)) {
       paths_.push_back(*std::move(searched));
     }
+    if (tested_.contains(scan_.row)) [[unlikely]] {
+      consider_ctids();
+    }
     for (std::size_t i = 0; may_split_or && i < request_.filters.size(); ++i) {
       consider_alternatives(i);
     }
@@ -218,6 +221,14 @@ class ScanPlanner {
     return single_row;
   }
 
+  void consider_ctids() {
+    TableScan scan{.table = &scan_, .index = table_.primary_key()};
+    scan.ctids = match_ctids(scan_, request_.filters);
+    if (scan.ctids) {
+      add_path(std::move(scan), request_.filters, false);
+    }
+  }
+
   // For an OR, one scan for each branch. Each leaves out the rows of the branches before it.
   void consider_alternatives(std::size_t filter) {
     Conditions branches = branches_of(request_.filters[filter], kMostAlternatives);
@@ -235,7 +246,8 @@ class ScanPlanner {
       add_conditions(branch, one.filters);
       planner_.add_implied_lists(scan_, one.filters);
       NodePtr rows = ScanPlanner(planner_, scan_, one).choose(false);
-      if (!rows->as<TableScan>()->has_key_range() && rows->as<TableScan>()->searches.empty()) {
+      if (const TableScan& scan = *rows->as<TableScan>();
+          !scan.has_key_range() && scan.searches.empty() && !scan.ctids) {
         return;
       }
       all.estimate.rows += rows->estimate.rows;
@@ -328,13 +340,14 @@ class ScanPlanner {
     for (const ExprPtr& test : rest) {
       row_cost += cost_of_test(*test);
     }
-    const double fraction =
-        entries > 1 ? planner_.estimator().selectivity(beyond_bounds(scan, rest)) : 1;
+    const double fraction = entries > 1 && !scan.ctids
+                                ? planner_.estimator().selectivity(beyond_bounds(scan, rest))
+                                : 1;
     // A range loses about a stripe at its ends.
     const double at_ends =
         scan.has_key_range() ? kEntriesInStripe * planner_.estimator().range_count(scan) : 0;
     scan.uses_stripes = scan.tree() == table_.tree && scan.direction == txn::Direction::kForward &&
-                        !scan.is_lookup() && !request_.needed.contains(scan_.row) &&
+                        !scan.is_lookup() && !scan.ctids && !request_.needed.contains(scan_.row) &&
                         entries > at_ends &&
                         !(rest.empty() && only_lists_rows(*planner_.statement().root));
     // A scan for each outer row would be ruinous with too many of those, or if the table changed.

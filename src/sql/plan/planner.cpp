@@ -150,7 +150,8 @@ const Expr* Planner::computed_sort_key(ColumnId column) const {
 
 bool Planner::reads_indexed_tables(const bound::Rel& rel, Through through) const {
   if (const auto* scan = rel.as<bound::Scan>()) {
-    return !scan->table->indexes.empty() || !scan->table->virtual_keys.empty();
+    const bool may_join_by_ctid = through != Through::kRows && statement().hashes_rows;
+    return !scan->table->indexes.empty() || !scan->table->virtual_keys.empty() || may_join_by_ctid;
   }
   if (const auto* sets = rel.as<bound::ExpandSets>(); sets != nullptr && sets->past_of != nullptr) {
     return !sets->past_of->indexes.empty();
@@ -515,7 +516,7 @@ NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& reque
   Request below{.needed = request.needed | columns_of(request.filters),
                 .goal = is_wary ? kAllRows : std::max(1.0, offset + count)};
   below.needed.add(limit.ties);
-  const double goal = below.goal;
+  double goal = below.goal;
   RelPtr rows = limit.input;
   if (const auto* sorted = rows->as<bound::Sort>();
       sorted != nullptr && limit.count && !limit.offset && !usage_of(*limit.count).is_volatile) {
@@ -526,6 +527,18 @@ NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& reque
   NodePtr input = plan(rows, below);
   if (input->estimate.startup > cost::kWorthASecondLook && input->estimate.rows > goal) {
     input = cheaper(input, plan_partly_sorted(limit, below), below);
+  }
+  // A scan with no filter passes over an index's entries without fetching their rows.
+  if (offset > 0 && !is_wary && input->estimate.startup > cost::kWorthASecondLook) {
+    Request skipping = below;
+    skipping.goal = count + offset * cost::kScanRow / (cost::kScanRow + cost::kBatchedLookup);
+    const NodePtr other = try_another_plan(rows, skipping);
+    const auto* scan = other ? other->as<TableScan>() : nullptr;
+    if (scan != nullptr && !scan->filter && !scan->is_lookup() &&
+        cost_of(*other, skipping) < cost_of(*input, below)) {
+      input = other;
+      goal = skipping.goal;
+    }
   }
   Node node = passing(Limit{limit.count, limit.offset, limit.ties}, std::move(input));
   node.estimate.total = cost_of(node, Request{.goal = goal});

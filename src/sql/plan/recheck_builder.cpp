@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "sql/bind/syntax_functions.h"
 #include "types/ordering.h"
 
 namespace baton::sql::plan {
@@ -58,6 +59,11 @@ ExprPtr first_value(const RelPtr& rel, ColumnId column, const bound::Statement& 
                    statement.type_of(column));
 }
 
+bool is_test_of_sample(const ExprPtr& condition) {
+  const auto* call = condition->as<bound::Call>();
+  return call != nullptr && call->function == &binding::syntax_functions().is_sampled;
+}
+
 bool works_row_by_row(const bound::Rel& rel) {
   return rel.as<bound::Filter>() != nullptr || rel.as<bound::Compute>() != nullptr ||
          as_one_row(rel) != nullptr;
@@ -82,7 +88,7 @@ RecheckBuilder::RecheckBuilder(bound::Statement& statement, const catalog::Catal
     recheck_.tables.push_back(scan);
     fresh_.add(scan->columns);
   }
-  affected_ = fresh_;
+  affected_ = statement.hashes_rows ? fresh_ | rows_ : fresh_;  // A ctid follows its row's values.
   input_ = walk(input);
 }
 
@@ -109,6 +115,7 @@ void RecheckBuilder::compute(ColumnId column, const ExprPtr& expr) {
 void RecheckBuilder::require(const ExprPtr& condition) {
   Conditions parts;
   add_conditions(is_affected(condition) ? condition : nullptr, parts);
+  std::erase_if(parts, is_test_of_sample);  // A row that was drawn stays in its sample.
   for (const ExprPtr& part : in_order_of_testing(std::move(parts))) {
     if (joined_ && is_affected(part)) {
       const ColumnId still_joined = statement_.add_column(kBool);

@@ -46,7 +46,8 @@ void members_of(T& whole, Visit& visit) {
     auto& [a, b, c, d, e, f, g] = whole;
     visit(a, b, c, d, e, f, g);
   } else if constexpr (OneOf<T, TableScan>) {
-    auto& [a, b, c, d, e, within, f, g, h, i, j, k, l, m, n] = whole;  // It is right without that.
+    // It is right without the two that are named.
+    auto& [a, b, c, d, e, within, f, g, h, i, j, k, l, m, ctids, n] = whole;
     visit(a, b, c, d, e, f, g, h, i, j, k, l, m, n);
   } else {
     throw NotShipped();

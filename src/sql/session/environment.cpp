@@ -318,6 +318,16 @@ const catalog::Catalog& Environment::catalog_of_routines() {
   return *frame_->catalog(catalogs);
 }
 
+void Environment::await_fresh_start() {
+  if (is_fresh ||
+      (transaction.isolation() == txn::Isolation::kRepeatableRead && transaction.has_snapshot())) {
+    return;
+  }
+  const std::optional<Duration> timeout = settings.values().fresh_read_timeout;
+  engine.store.fresh_reads().await(timeout ? after(*timeout) : kNever);
+  is_fresh = true;
+}
+
 void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   if (catalog::SchemaReads* reads = catalogs.schema_reads()) [[unlikely]] {
     const bool may_inline =

@@ -55,7 +55,14 @@ class Environment final : public system::Host,
  public:
   Environment(Engine& shared, Client& client, const Login& login);
 
+  // For baton.fresh_reads: waits, once for each statement, until a new snapshot would be fresh.
+  // Does nothing if the transaction has its snapshot. Throws as txn::FreshReads::await() does.
+  void await_fresh_start();
+  // A statement's view. In a routine, which may have turned fresh reads on, it can wait as above.
   txn::View open_view(txn::Transaction::Intent intent) {
+    if (running_body != nullptr && settings.values().reads_fresh) [[unlikely]] {
+      await_fresh_start();
+    }
     block.mark_as_queried();
     frame_->forget_later_catalog();
     return transaction.begin_statement(intent);
@@ -201,6 +208,7 @@ class Environment final : public system::Host,
   stream::SlotUser slots;
   std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
   mutable std::int64_t read_slots_at = 0;  // The start of the last statement that listed them.
+  bool is_fresh = false;  // await_fresh_start() has waited since the client's statement began.
 
  private:
   void apply_settings();

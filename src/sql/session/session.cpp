@@ -137,7 +137,7 @@ void Session::begin_step(const SqlText& text, Step step) {
     env_.functions.statement_start = types::current_timestamp();
     text_ = text;
     idle_ = {};
-    is_fresh_ = false;
+    env_.is_fresh = false;
     timer_.mark(env_.functions.statement_start);
   } else if (timer_.is_pending()) {
     timer_.mark(types::current_timestamp());
@@ -166,15 +166,10 @@ void Session::prepare_to_use_data() {
 
 // A session can always change its settings, and choose a snapshot or a position of its own.
 void Session::await_fresh_start(const ast::Statement* statement) {
-  const bool has_its_snapshot = env_.transaction.isolation() == txn::Isolation::kRepeatableRead &&
-                                env_.transaction.has_snapshot();
-  if (is_fresh_ || has_its_snapshot || statement == nullptr || takes_no_snapshot(*statement) ||
-      status() == TransactionStatus::kFailed) {
-    return;
+  if (statement != nullptr && !takes_no_snapshot(*statement) &&
+      status() != TransactionStatus::kFailed) {
+    env_.await_fresh_start();
   }
-  const std::optional<Duration> timeout = env_.settings.values().fresh_read_timeout;
-  env_.engine.store.fresh_reads().await(timeout ? after(*timeout) : kNever);
-  is_fresh_ = true;
 }
 
 // Drivers send what follows BEGIN or SAVEPOINT without waiting for the answer, and take any error
@@ -422,9 +417,9 @@ void Session::prepare(std::string_view name, std::string_view text,
 void Session::bind(std::string_view portal_name, std::string_view statement_name,
                    std::span<const Parameter> parameters, std::span<const Format> result_formats) {
   const PreparedPtr statement = env_.statements.use(env_, statement_name);
-  const bool is_fresh = is_fresh_ && was_just_parsed_ && statement_name.empty();
+  const bool is_fresh = env_.is_fresh && was_just_parsed_ && statement_name.empty();
   begin_step(statement->text());
-  is_fresh_ = is_fresh;
+  env_.is_fresh = is_fresh;
   const std::span<const types::Type> types = statement->parameter_types();
   if (parameters.size() != types.size()) {
     throw SqlError(sqlstate::kProtocolViolation,
@@ -695,7 +690,7 @@ void Session::end_idle() {
   recent_.prefetch_and_forget();
   env_.portals.prefetch();
   stop_idle_timeout();
-  is_fresh_ = false;
+  env_.is_fresh = false;
   env_.replies.begin_exchange();
   env_.replies.set_time_limit(env_.settings.values().statement_timeout);
   runtime::Task::current().discard_interrupt();

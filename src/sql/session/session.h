@@ -123,7 +123,7 @@ class Session {
   void start_idle_timeout();
   // A following step shares its start time with the one before, if their text is the same.
   enum class Step : bool { kNew, kFollowing };
-  // For baton.fresh_reads: waits, once for each statement, before it can take a snapshot.
+  // For baton.fresh_reads: waits unless the statement will take no snapshot.
   void await_fresh_start(const ast::Statement* statement);
 
   void begin_step(const SqlText& text, Step step = Step::kNew);
@@ -149,7 +149,6 @@ class Session {
   Environment env_;
   StatementRetry retry_{env_};
   SqlText text_;
-  bool is_fresh_ = false;         // That wait has ended since the statement began.
   bool was_just_parsed_ = false;  // In this exchange, so its Bind is of the same statement.
   Foresight foresight_;
   RecentMemory recent_;

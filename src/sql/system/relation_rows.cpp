@@ -403,17 +403,18 @@ void pg_sequence_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void pg_depend_rows(const VirtualContext& context, RowSink& sink) {
+  const std::vector<const Table*> tables = wanted_tables(context);
   add_routine_dependencies(context, sink);
   Dependencies dependencies(context, sink);
   for (const types::EnumType& type : context.catalog.enums()) {
     dependencies.add(kTypeTable, types::oid_of(type.id()), 'n', kNamespaceTable, type.schema);
   }
-  for (const TablePtr& table : context.catalog.tables()) {
+  for (const Table* table : tables) {
     if (table->kind != TableKind::kSystem) {
       dependencies.add_table(context.catalog, *table);
     }
   }
-  for (const Constraint& constraint : all_constraints(context.catalog)) {
+  for (const Constraint& constraint : constraints_of(tables)) {
     dependencies.add_constraint(constraint);
   }
 }

@@ -13,6 +13,7 @@
 #include "sql/system/routine_definitions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
+#include "sql/system/wanted_tables.h"
 #include "sql/system/well_known.h"
 #include "types/io.h"
 
@@ -306,7 +307,7 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
     }
     add_uses(kRoutineTable, routine.oid, catalog::objects_used_by(routine));
   }
-  for (const catalog::TablePtr& table : catalog.tables()) {
+  for (const catalog::Table* table : wanted_tables(context)) {
     const types::Oid row_type = types::oid_of(types::row_type_of(table->oid));
     if (table->kind == catalog::TableKind::kDomain) {
       add_named(kTypeTable, row_type, catalog::relations_in(table->columns.front().default_sql));

@@ -19,14 +19,25 @@ RowBuilder::RowBuilder(const catalog::VirtualContext& context, catalog::RowSink&
 
 RowBuilder& RowBuilder::start(std::initializer_list<Field> fields) {
   row_ = blank_;
+  fields_set_ = 0;
   return set(fields);
+}
+
+std::size_t RowBuilder::position_of(std::string_view column) {
+  std::size_t& usual = fields_set_ < usual_positions_.size() ? usual_positions_[fields_set_]
+                                                             : usual_positions_.emplace_back();
+  ++fields_set_;
+  if (context_.table.columns[usual].name != column) {
+    const auto position = context_.table.find_column(column);
+    CHECK(position.has_value(), "{} has no column {}", context_.table.name, column);
+    usual = *position;
+  }
+  return usual;
 }
 
 RowBuilder& RowBuilder::set(std::initializer_list<Field> fields) {
   for (const Field& field : fields) {
-    const auto position = context_.table.find_column(field.column);
-    CHECK(position.has_value(), "{} has no column {}", context_.table.name, field.column);
-    row_[*position] = field.value.copy_to(context_.arena);
+    row_[position_of(field.column)] = field.value.copy_to(context_.arena);
   }
   return *this;
 }

@@ -58,10 +58,15 @@ class RowBuilder {
   }
 
  private:
+  std::size_t position_of(std::string_view column);
+
   const catalog::VirtualContext& context_;
   catalog::RowSink& sink_;
   std::vector<types::Value> blank_;
   std::vector<types::Value> row_;
+  // Of the columns that earlier rows set, in their order. Most rows set the same ones.
+  std::vector<std::size_t> usual_positions_;
+  std::size_t fields_set_ = 0;  // In this row.
 };
 
 }  // namespace baton::sql::system

@@ -60,8 +60,9 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "colliculocale:text collversion:text"},
     {2606, "pg_constraint", pg_constraint_rows,
      "oid:oid conname:name connamespace:oid contype:char condeferrable:bool condeferred:bool "
-     "convalidated:bool conrelid:oid:table contypid:oid conindid:oid conparentid:oid confrelid:oid "
-     "confupdtype:char confdeltype:char confmatchtype:char conislocal:bool coninhcount:int4 "
+     "convalidated:bool conrelid:oid:table contypid:oid conindid:oid conparentid:oid "
+     "confrelid:oid:parent confupdtype:char confdeltype:char confmatchtype:char conislocal:bool "
+     "coninhcount:int4 "
      "connoinherit:bool conkey:_int2 confkey:_int2 conpfeqop:_oid conppeqop:_oid conffeqop:_oid "
      "confdelsetcols:_int2 conexclop:_oid conbin:pg_node_tree"},
     {2607, "pg_conversion", no_rows,
@@ -76,8 +77,8 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {826, "pg_default_acl", pg_default_acl_rows,
      "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
     {2608, "pg_depend", pg_depend_rows,
-     "classid:oid objid:oid objsubid:int4 refclassid:oid refobjid:oid refobjsubid:int4 "
-     "deptype:char"},
+     "classid:oid objid:oid objsubid:int4 refclassid:oid refobjid:oid:used "
+     "refobjsubid:int4 deptype:char"},
     {2609, "pg_description", pg_description_rows,
      "objoid:oid classoid:oid objsubid:int4 description:text"},
     {3501, "pg_enum", pg_enum_rows, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
@@ -296,11 +297,9 @@ catalog::Table make_table(const Definition& definition, catalog::Oid schema) {
                        .kind = catalog::TableKind::kSystem,
                        .virtual_rows = definition.rows};
   using enum catalog::VirtualKey;
-  const std::map<std::string, catalog::VirtualKey> keys{{"table", kOid},
-                                                        {"name", kName},
-                                                        {"schema", kSchemaName},
-                                                        {"type", kTypeOid},
-                                                        {"typename", kTypeName}};
+  const std::map<std::string, catalog::VirtualKey> keys{
+      {"table", kOid},         {"name", kName},        {"schema", kSchemaName}, {"type", kTypeOid},
+      {"typename", kTypeName}, {"parent", kParentOid}, {"used", kUsedOid}};
   const std::vector<std::string> columns = absl::StrSplit(std::string(definition.columns), ' ');
   for (const std::string& column : columns) {
     const std::vector<std::string> parts = absl::StrSplit(column, ':');

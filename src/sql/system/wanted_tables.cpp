@@ -3,9 +3,29 @@
 #include <algorithm>
 #include <optional>
 
+#include "catalog/partitions.h"
 #include "types/type_oids.h"
 
 namespace baton::sql::system {
+namespace {
+
+// The OIDs of all relations whose rows in pg_depend can name this one, and of some other objects.
+std::vector<catalog::Oid> may_depend_on(const catalog::Catalog& catalog, catalog::Relation used) {
+  std::vector<catalog::Oid> all = used.table->referenced_by;
+  all.push_back(used.table->oid);
+  if (used.table->partitioning) {
+    std::ranges::copy(catalog::partitions_of(*used.table), std::back_inserter(all));
+  }
+  for (const catalog::Table& dependent : catalog.dependents_of(used.oid())) {
+    all.push_back(dependent.oid);
+  }
+  for (const catalog::Oid user : catalog.users_of(used.oid())) {
+    all.push_back(user);
+  }
+  return all;
+}
+
+}  // namespace
 
 std::optional<types::Value> wanted_value(const catalog::VirtualContext& context,
                                          catalog::VirtualKey key) {
@@ -24,6 +44,11 @@ std::vector<const catalog::Table*> wanted_tables(const catalog::VirtualContext& 
       tables.push_back(relation.table);
     }
   };
+  const auto add_oid = [&](catalog::Oid oid) { add(catalog.find_relation(oid)); };
+  const auto relation_at = [&](std::optional<types::Value> oid) {
+    return oid ? catalog.find_relation(static_cast<catalog::Oid>(oid->as_int()))
+               : catalog::Relation{};
+  };
   const std::optional<types::Value> name = value_of(kName);
   const auto add_from = [&](const catalog::Schema& schema) {
     name ? add(catalog.find_relation(schema.oid, name->as_bytes()))
@@ -31,7 +56,13 @@ std::vector<const catalog::Table*> wanted_tables(const catalog::VirtualContext& 
   };
   // A domain's constraints say that they are of relation zero.
   if (const std::optional<types::Value> oid = value_of(kOid); oid && oid->as_int() != 0) {
-    add(catalog.find_relation(static_cast<catalog::Oid>(oid->as_int())));
+    add(relation_at(oid));
+  } else if (const auto parent = value_of(kParentOid); parent && parent->as_int() != 0) {
+    if (const catalog::Relation found = relation_at(parent)) {
+      std::ranges::for_each(found.table->referenced_by, add_oid);
+    }
+  } else if (const catalog::Relation used = relation_at(value_of(kUsedOid))) {
+    std::ranges::for_each(may_depend_on(catalog, used), add_oid);
   } else if (const std::optional<types::Value> type = value_of(kTypeOid)) {
     add(catalog.find_relation(
         types::object_of(types::type_with_oid(static_cast<catalog::Oid>(type->as_int())))));

@@ -112,6 +112,14 @@ void World::force_promotion() {
   }
 }
 
+void World::reopen() {
+  for (Machine& machine : machines) {
+    if (machine.process) {
+      machine.process->protocol.reopen(clock(machine));
+    }
+  }
+}
+
 void World::cut_off_from_partner() {
   const auto addresses = [](const World& region) {
     Names all{region.etcd_address};

@@ -145,6 +145,8 @@ class World {
   // As `baton promote` would here, one step of it, which lands within `delay` if at all.
   void step_towards_promotion(Duration delay);
   void force_promotion();
+  // As `baton reopen` would.
+  void reopen();
   // Both ways, etcd included.
   void cut_off_from_partner();
   // Whether any of its nodes would answer as a primary now.

@@ -4,12 +4,16 @@ A cell is a count. Each writer adds one to it, under the row's lock, and leaves 
 count and its own number. So the marks give each cell's writers in order. A read learns the least
 and the most that a cell's count can be, from one tree and in one way, so it must come after the
 writer of the least, and before the writer of the count after the most.
+
+The count is also in a narrow table, and in the key of a row that moves with it. One more cell has
+it in a view's definition too, and another in a table that is quiet enough to be read as columns.
 """
 
+import functools
 import graphlib
 from collections import defaultdict
-from collections.abc import Iterator
-from itertools import pairwise
+from collections.abc import Callable, Iterable, Iterator
+from itertools import cycle, pairwise
 
 from .clients import Reader, Shared, Writer
 from .evidence import Evidence, name
@@ -17,16 +21,34 @@ from .records import Operation
 from .wire import Failure, Session
 
 CELLS = 10
+VIEWED, QUIET = CELLS, CELLS + 1  # These two are seldom marked.
 SPAN = 10**9  # A cell and a count make one label.
 UNBOUNDED = SPAN - 1
+VIEW = "CREATE OR REPLACE VIEW audit_edition AS SELECT {}::bigint AS n"
+
+
+def undone(name: str, result: str, statement: str, handlers: str) -> str:
+    """A function whose statement is rolled back, with its locks, so only its answer is left."""
+    return f"""CREATE OR REPLACE FUNCTION audit_{name}(c int, next bigint) RETURNS {result}
+        LANGUAGE plpgsql AS $$ BEGIN {statement}; RAISE 'undo'; EXCEPTION {handlers}; END $$"""
+
+
 CREATE = [
     "DROP TABLE IF EXISTS audit_cells, audit_marks, audit_claims",
+    "DROP TABLE IF EXISTS audit_latest, audit_twins, audit_quiet",
     f"""CREATE TABLE audit_cells (cell int PRIMARY KEY, n bigint,
             label bigint GENERATED ALWAYS AS (cell::bigint * {SPAN} + n) STORED,
             wide text GENERATED ALWAYS AS (repeat(n::text || ' ', 200)) STORED)""",
     "ALTER TABLE audit_cells ALTER wide SET STORAGE EXTERNAL",
     "CREATE INDEX ON audit_cells (label)",
     "INSERT INTO audit_cells SELECT generate_series(0, 400), 0",
+    "CREATE TABLE audit_twins (cell int PRIMARY KEY, twin int UNIQUE, n bigint)",
+    "INSERT INTO audit_twins SELECT cell, cell, n FROM audit_cells",
+    "CREATE TABLE audit_quiet (id int PRIMARY KEY, n bigint)",
+    "INSERT INTO audit_quiet SELECT generate_series(-1000, 1000), 0",
+    "CREATE TABLE audit_latest (cell int, n bigint, PRIMARY KEY (cell, n))",
+    "INSERT INTO audit_latest SELECT cell, n FROM audit_cells",
+    VIEW.format(0),
     f"""CREATE TABLE audit_marks (cell int, n bigint, txn bigint, PRIMARY KEY (cell, n),
             tags bigint[] GENERATED ALWAYS AS (ARRAY[cell::bigint * {SPAN} + n]) STORED)
         PARTITION BY HASH (cell)""",
@@ -36,11 +58,24 @@ CREATE = [
     "CREATE TABLE audit_claims (cell int, n bigint, FOREIGN KEY (cell, n) REFERENCES audit_marks)",
     """CREATE OR REPLACE FUNCTION audit_count(c int) RETURNS bigint LANGUAGE plpgsql
        AS 'BEGIN RETURN (SELECT n FROM audit_cells WHERE cell = c); END'""",
-    *(f"""CREATE OR REPLACE FUNCTION audit_{way}(c int, next bigint) RETURNS bool LANGUAGE plpgsql
-          AS $$ BEGIN INSERT INTO audit_{table} VALUES (c, next); RAISE 'undo';
-                EXCEPTION WHEN raise_exception THEN RETURN {table == 'claims'};
-                          WHEN {way}_violation THEN RETURN {table == 'marks'}; END $$"""
-      for way, table in [("unique", "marks"), ("foreign_key", "claims")]),
+    *(undone(name, "bool", f"INSERT INTO audit_{table} VALUES (c, next)",
+             f"WHEN raise_exception THEN RETURN {table == 'claims'};"
+             f"WHEN {error}_violation THEN RETURN {table != 'claims'}")
+      for name, table, error in [("unique", "marks", "unique"), ("taken", "latest", "unique"),
+                                 ("foreign_key", "claims", "foreign_key")]),
+    undone("lock", "bool",
+           "PERFORM FROM audit_latest WHERE (cell, n) = (c, next) FOR UPDATE SKIP LOCKED",
+           "WHEN raise_exception THEN RETURN FOUND"),
+    # It stops before it locks a row, since one that it skipped would tell nothing.
+    undone("gap", "bool", """PERFORM FROM audit_marks WHERE cell = c AND n >= next
+               AND CASE WHEN cell = c AND n >= next THEN n / 0 = 0 END FOR SHARE SKIP LOCKED""",
+           "WHEN raise_exception THEN RETURN false; WHEN division_by_zero THEN RETURN true"),
+    undone("update", "bigint",
+           "UPDATE audit_twins SET n = -n WHERE cell = c RETURNING -n INTO next",
+           "WHEN raise_exception THEN RETURN (next)"),
+    undone("upsert", "bigint", """INSERT INTO audit_twins AS old VALUES (-1, c, 0)
+               ON CONFLICT (twin) DO UPDATE SET n = (old.n || ':')::bigint""",
+           "WHEN invalid_text_representation THEN RETURN substring(SQLERRM, '([0-9]+):')"),
 ]
 SEAL = "ALTER TABLE audit_cells ADD CHECK (false) NOT VALID"
 MARKS = "SELECT cell, n, txn FROM audit_marks"
@@ -54,6 +89,10 @@ def reached(test: str) -> str:
     return f"""SELECT {{c}}, CASE WHEN it THEN {{next}} ELSE 0 END,
                       CASE WHEN it THEN {UNBOUNDED} ELSE {{next}} - 1 END
                FROM (SELECT {test} OFFSET 0) r (it)"""
+
+
+def if_still(test: str) -> str:
+    return exactly(f"SELECT {{c}}, {{next}} - 1 WHERE {test}")
 
 
 # Each gives rows of a cell, its least count and its most. {next} is a guess at its next count.
@@ -70,19 +109,42 @@ READS = {
                     "JOIN audit_cells USING (cell)"),
     "last": exactly("SELECT {c}, coalesce(max(n), 0) FROM audit_marks WHERE cell = {c}"),
     "whole table": exactly("SELECT cell, count(*) FROM audit_marks GROUP BY cell"),
+    "first": exactly("SELECT * FROM audit_latest WHERE cell >= {c} ORDER BY cell, n LIMIT 1"),
+    "backward": exactly("SELECT cell, n FROM audit_cells WHERE cell <= {c} "
+                        "ORDER BY cell DESC LIMIT 1"),
+    "catalog": exactly(f"SELECT {VIEWED}, n FROM audit_edition"),
     "absence": reached("EXISTS (SELECT FROM audit_marks WHERE (cell, n) = ({c}, {next}))"),
     "gap": reached("EXISTS (SELECT FROM audit_marks WHERE cell = {c} AND n >= {next})"),
     "inverted index": reached(f"""(SELECT count(*) > 0 FROM audit_marks
                                    WHERE tags @> ARRAY[{{c}} * {SPAN}::bigint + {{next}}])"""),
 }
-PROBES = {f"{way} check": reached(f"audit_{way}({{c}}, {{next}})")
-          for way in ("unique", "foreign_key")}
+# Only a writer can read in these ways.
+PROBES = {
+    "unique check": reached("audit_unique({c}, {next})"),
+    "foreign key check": reached("audit_foreign_key({c}, {next})"),
+    "failed insert": if_still("audit_taken({c}, {next} - 1)"),
+    "failed upsert": exactly("SELECT {c}, audit_upsert({c}, 0)"),
+    "undone update": exactly("SELECT {c}, audit_update({c}, 0)"),
+    "gap, skipping": reached("audit_gap({c}, {next})"),
+    "row that was not skipped": if_still("audit_lock({c}, {next} - 1)"),
+}
+# A scan that is repeated comes to use cached columns. A first one takes packed leaves as columns.
+QUIET_SUM = exactly(f"SELECT {QUIET}, sum(n) FROM audit_quiet")
+WAYS = READS | PROBES | {"cached columns": QUIET_SUM, "packed columns": QUIET_SUM}
+CELL_OF_WAY = {"catalog": VIEWED, "cached columns": QUIET, "packed columns": QUIET}
+ALSO_MARKED = {VIEWED: VIEW, QUIET: "UPDATE audit_quiet SET n = {} WHERE id = 0"}
 
 
-def look(client: "Marker | Viewer", session: Session, op: Operation, ways: dict[str, str]) -> None:
-    way, cell = client.chance.choice(list(ways)), client.chance.randrange(CELLS)
+def look_anywhere(client: "Marker | Viewer", session: Session, op: Operation,
+                  ways: dict[str, str]) -> None:
+    cell = client.chance.randrange(CELLS)
     guess = client.shared.cells[cell] + client.chance.choice([0, 1, 1, 1])
-    for row in session.ask(ways[way].format(c=cell, next=max(guess, 1)))[0].rows:
+    look(client, session, op, client.chance.choice(list(ways)), cell, max(guess, 1))
+
+
+def look(client: "Marker | Viewer", session: Session, op: Operation, way: str, cell: int,
+         guess: int) -> None:
+    for row in session.ask(WAYS[way].format(c=cell, next=guess))[0].rows:
         found, least, most = map(int, row)
         client.shared.cells[found] = max(client.shared.cells[found], least)
         if found not in op.marked:
@@ -96,14 +158,17 @@ class Marker(Writer):
     def __init__(self, shared: Shared, seed: str, level: str):
         super().__init__(shared, seed)
         self.level = level
+        self.ways = cycle(self.chance.sample(list(WAYS), len(WAYS)))
 
     def step(self) -> None:
-        form = self.chance.choice([self.read_and_mark] * 3 + [self.only_mark])
+        self.run(self.chance.choice([self.read_and_mark, self.overtaken] * 3 + [self.only_mark]))
+        self.shared.rest(self.chance.uniform(0, 0.01))
+
+    def run(self, form: Callable[[Session, Operation], None]) -> None:
         with self.operation("cell", form.__name__, self.find_primary()) as (session, operation):
             operation.txn = next(self.shared.txns)
             form(session, operation)
             self.commit(session, operation, "COMMIT")
-        self.shared.rest(self.chance.uniform(0, 0.01))
 
     def read_and_mark(self, session: Session, operation: Operation) -> None:
         session.ask(f"BEGIN ISOLATION LEVEL {self.level}")
@@ -111,7 +176,7 @@ class Marker(Writer):
             if step == "m":
                 self.mark(session, operation)
             else:
-                look(self, session, operation, READS | PROBES)
+                look_anywhere(self, session, operation, READS | PROBES)
             self.shared.rest(self.chance.choice([0, 0, 0.01, 0.03]))
 
     def only_mark(self, session: Session, operation: Operation) -> None:
@@ -122,13 +187,38 @@ class Marker(Writer):
         self.mark(session, operation)
         self.shared.rest(self.chance.choice([0, 0.02]))
 
-    def mark(self, session: Session, operation: Operation) -> None:
-        cell = self.chance.choice([cell for cell in range(CELLS) if cell not in operation.marked])
+    def overtaken(self, session: Session, operation: Operation) -> None:
+        """Has another session mark the cell that it has read, so each way meets that race."""
+        way = next(self.ways)
+        cell = CELL_OF_WAY.get(way, self.chance.randrange(CELLS))
+        if way == "cached columns":
+            session.ask(*[QUIET_SUM] * 5)
+        count, = session.row(f"SELECT audit_count({cell})")
+        session.ask(f"BEGIN ISOLATION LEVEL {self.level}")
+        look(self, session, operation, way, cell, int(count) + 1)
+
+        def overtake(other: Session, its_own: Operation) -> None:
+            # It may queue behind a schema change that waits for the first session.
+            other.ask("BEGIN ISOLATION LEVEL READ COMMITTED", "SET LOCAL statement_timeout = 300")
+            self.mark(other, its_own, [cell])
+        self.rival.run(overtake)
+        self.mark(session, operation, set(range(CELLS)) - {cell})
+
+    @functools.cached_property
+    def rival(self) -> "Marker":
+        return Marker(self.shared, str(self.chance.random()), self.level)
+
+    def mark(self, session: Session, operation: Operation,
+             among: Iterable[int] = range(CELLS)) -> None:
+        cell = self.chance.choice([cell for cell in among if cell not in operation.marked])
         count, = session.row(self.chance.choice([
             f"UPDATE audit_cells SET n = n + 1 WHERE cell = {cell} RETURNING n",
             f"""INSERT INTO audit_cells AS c VALUES ({cell}, 0)
                 ON CONFLICT (cell) DO UPDATE SET n = c.n + 1 RETURNING n"""]))
         operation.marked.append(cell)
+        session.ask(f"UPDATE audit_latest SET n = n + 1 WHERE (cell, n) = ({cell}, {count} - 1)",
+                    f"UPDATE audit_twins SET n = n + 1 WHERE cell = {cell}",
+                    *([ALSO_MARKED[cell].format(count)] if cell in ALSO_MARKED else []))
         row = [str(cell), count, str(operation.txn)]
         if self.chance.random() < 0.2:
             session.copy_in("COPY audit_marks FROM STDIN", [row])
@@ -145,7 +235,7 @@ class Viewer(Reader):
         try:
             session.ask("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY")
             for _ in range(self.chance.randint(2, 5)):
-                look(self, session, operation, READS)
+                look_anywhere(self, session, operation, READS)
             session.ask("COMMIT")
         except Failure:
             operation.bounds.clear()

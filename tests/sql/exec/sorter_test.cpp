@@ -72,6 +72,16 @@ TEST(Sorter, GivesEveryRecordInKeyOrderWhateverItsMemory) {
   }
 }
 
+TEST(Sorter, RunsOfManyBlocksComeBackWhole) {
+  const test::TempDir dir;
+  Workspace workspace({.memory_bytes = 2 << 20, .directory = dir.path()});
+  const Records input = random_records(11, 400'000);  // More runs than one merge takes.
+  Sorter sorter(workspace);
+  const Records output = drain(sorter, input);
+  EXPECT_TRUE(in_key_order(output));
+  EXPECT_TRUE(sorted(output) == sorted(input));
+}
+
 TEST(Sorter, KeepsTheFirstRecordsAndDropsMostOthers) {
   Workspace workspace;
   for (const std::size_t keep : {1, 10, 300}) {

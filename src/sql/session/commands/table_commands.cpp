@@ -159,6 +159,20 @@ bool runs_script_of_pg_dump(const Settings& settings) {
   return settings.find("check_function_bodies") == "off" && settings.find("search_path") == "";
 }
 
+ddl::SessionMark mark_session(Environment& env) {
+  return {[&env, effects = env.replies.lasting_effects()] {
+            return effects == env.replies.lasting_effects();
+          },
+          [&env, drawn = env.catalogs.drawn_values(), notified = env.notifications.mark(),
+           settings = env.settings.mark()] {
+            env.catalogs.restore(drawn);
+            env.notifications.rollback_to(notified);
+            if (env.settings.current() != settings.current) {
+              env.settings.rollback_to(settings);
+            }
+          }};
+}
+
 }  // namespace
 
 ddl::Context ddl_context(Environment& env) {
@@ -201,6 +215,7 @@ ddl::Context ddl_context(Environment& env) {
   }
   context.stored_setting = [&env](const auto& setting) { return stored_setting(env, setting); };
   context.check_body = [&env](const auto& routine) { check_body_if_asked(env, routine); };
+  context.mark_session = [&env] { return mark_session(env); };
   context.variables = env.frame().variables;
   // This also checks that the session is still entitled to its role.
   context.is_restoring = env.is_restoring();

@@ -27,19 +27,14 @@ bool ends_in_small_sort(const plan::Plan& plan) {
          plan.root->estimate.rows <= kMostRows;
 }
 
-std::atomic<std::uint64_t> fetches_when_short = 0;
-
 // Cursors that are being read will end and make room, and idle ones may never.
 void await_room_to_keep(std::size_t bytes) {
   constexpr auto kLongestPause = std::chrono::seconds(3);
   const Deadline last = after(std::chrono::minutes(1));
   Deadline deadline = after(kLongestPause);
-  for (std::uint64_t seen = fetches_when_short;
-       !runtime::heap::has_room_to_keep(bytes) && Clock::now() < std::min(deadline, last);) {
+  while (!runtime::heap::has_room_to_keep(bytes) && Clock::now() < std::min(deadline, last)) {
     runtime::sleep_for(std::chrono::milliseconds(10), runtime::Interruptible::kYes);
-    if (const std::uint64_t now = fetches_when_short; std::exchange(seen, now) != now) {
-      deadline = after(kLongestPause);
-    }
+    deadline = std::max(deadline, runtime::heap::last_fetch() + kLongestPause);
   }
   if (Clock::now() >= std::min(deadline, last)) {
     runtime::heap::require_room_to_keep(bytes);
@@ -133,7 +128,7 @@ void Portal::economize(Environment& env) {
              planned_->plan->root->estimate.startup > kGatheringCost) {
     await_room_to_keep(runtime::heap::kLargeBytes);
   } else if (position_ != 0) {
-    ++fetches_when_short;
+    runtime::heap::note_fetch();
   }
 }
 

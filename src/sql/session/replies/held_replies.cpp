@@ -54,6 +54,7 @@ void HeldReplies::note_request() {
 void HeldReplies::note_lock(const txn::AdvisoryLock& lock) {
   schedule_point("effect.made");
   note_effect();
+  ++lasting_effects_;
   ++locks_[lock];
   gate_.take_lock();
 }
@@ -61,6 +62,7 @@ void HeldReplies::note_lock(const txn::AdvisoryLock& lock) {
 void HeldReplies::note_irreversible() {
   schedule_point("effect.made");
   note_effect();
+  ++lasting_effects_;
   gate_.make_irreversible_effect();
   locks_.clear();
   runtime::Task::current().defer_interrupts(kTimeToEnd);

@@ -83,6 +83,8 @@ class HeldReplies {
   // Counts the replies written, and all else that running a statement again would do twice.
   std::uint64_t effects() const { return effects_; }
   void note_effect() { ++effects_; }
+  // Counts those of them that note_lock() and note_irreversible() were told of.
+  std::uint64_t lasting_effects() const { return lasting_effects_; }
 
   const ReplyGate& gate() const { return gate_; }
   bool may_leave() const;
@@ -127,6 +129,7 @@ class HeldReplies {
   txn::ReadLease::Round round_{};  // Of the newest request.
   int whole_transactions_ = 0;     // Commits since a reply was last due in the middle of one.
   std::uint64_t effects_ = 0;
+  std::uint64_t lasting_effects_ = 0;
   std::optional<Duration> time_limit_;
   std::unique_ptr<SqlError> withdrawal_;
   Deadline commits_spared_until_ = kNever;  // Set by the step's first inner commit.

@@ -29,6 +29,17 @@ void require_same_definer(Environment& env, const catalog::Routine& routine) {
   }
 }
 
+// For a routine that turns fresh reads on: its caller's snapshot may be stale.
+void require_own_snapshots(Environment& env, const catalog::Routine& routine) {
+  if (!env.engine.store.is_primary() &&
+      (!routine.is_volatile() || env.transaction.isolation() == txn::Isolation::kRepeatableRead)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "{} cannot turn on baton.fresh_reads, since it reads in its caller's snapshot",
+                   routine.name)
+        .with_hint("Set it for the session or the role.");
+  }
+}
+
 }  // namespace
 
 Activation::Activation(Environment& session, const catalog::Routine& routine, const Usage& usage)
@@ -50,7 +61,11 @@ Activation::Activation(Environment& session, const catalog::Routine& routine, co
     env.identity.require_still_lent(routine, env.statement_catalog());
   }
   if (!routine.settings.empty()) {
+    const bool caller_reads_fresh = env.settings.values().reads_fresh;
     own_settings_.emplace(env.settings, routine);
+    if (env.settings.values().reads_fresh && !caller_reads_fresh) {
+      require_own_snapshots(env, routine);
+    }
   }
   const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
   compiled = routine.oid == catalog::kNoOid

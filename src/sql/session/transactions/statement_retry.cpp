@@ -36,6 +36,7 @@ void StatementRetry::begin(const Portal& portal) {
       std::ranges::all_of(env_.portals.named(), is_own)) {
     portal_ = &portal;
     effects_ = env_.replies.effects();
+    drawn_ = env_.catalogs.drawn_values();
     env_.block.mark_statement();
   }
 }
@@ -65,6 +66,7 @@ bool StatementRetry::prepare(Portal& portal, const SqlError& error) {
       transaction.could_retry_statement()) {
     portal.close();
     env_.block.undo_statement();
+    env_.catalogs.restore(drawn_);
     if (!transaction.move_for_retry()) {
       throw is_conflict ? error : txn::concurrent_change("update");
     }

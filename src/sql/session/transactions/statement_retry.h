@@ -1,13 +1,14 @@
 // Runs a serializable writer's statement again on a later snapshot, in place of its 40001.
 //
 // Invariant: the client has been told nothing of an attempt that is given up, and all that the
-// attempt did is undone, but for values that it drew from sequences.
+// attempt did is undone, but for the gaps that it leaves in sequences.
 #pragma once
 
 #include <cstdint>
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "catalog/session.h"
 
 namespace baton::sql {
 
@@ -34,8 +35,9 @@ class StatementRetry {
   bool is_possible(const Portal& portal) const;
 
   Environment& env_;
-  const Portal* portal_ = nullptr;  // Null unless its statement may be run again.
-  std::uint64_t effects_ = 0;       // HeldReplies::effects(), while the attempt has had none.
+  const Portal* portal_ = nullptr;       // Null unless its statement may be run again.
+  std::uint64_t effects_ = 0;            // HeldReplies::effects(), while the attempt has had none.
+  catalog::Session::DrawnValues drawn_;  // Before the attempt.
   int retries_ = 0;
   bool is_retrying_ = false;  // Between prepare() and begin().
   Deadline last_retry_{};
