@@ -20,9 +20,10 @@ TIDY := $(WITH_HUGE_PAGES) run-clang-tidy-22 -j $(CORES) -quiet \
   -extra-arg=-Wno-unknown-warning-option
 
 # The releases that the tests upgrade from, and their commits.
-RELEASES := build/baton-0.4.0 build/baton-0.5.0
+RELEASES := build/baton-0.4.0 build/baton-0.5.0 build/baton-0.6.0
 COMMIT_0.4.0 := 0817cba4
 COMMIT_0.5.0 := 38fefbaa
+COMMIT_0.6.0 := be1079f4
 
 # So that checkouts in different folders share the compiler's cache.
 export CCACHE_BASEDIR := $(CURDIR)

@@ -3,6 +3,6 @@
 namespace baton {
 
 const Release kThisRelease{
-    .name = BATON_VERSION, .oldest = ClusterVersion{5}, .newest = ClusterVersion{6}};
+    .name = BATON_VERSION, .oldest = ClusterVersion{5}, .newest = ClusterVersion{7}};
 
 }  // namespace baton

@@ -25,7 +25,6 @@ inline constexpr Oid kShadowTable = 12005;
 // Baton's own predefined roles, which have no members before this version.
 inline constexpr Oid kKeepSnapshotsRole = 9901;
 inline constexpr Oid kReadHistoryRole = 9902;
-inline constexpr ClusterVersion kVersionOfSnapshotRoles{6};
 
 // What ALTER DEFAULT PRIVILEGES has set for the objects that a role creates.
 struct DefaultGrants {
@@ -46,9 +45,6 @@ struct LoginSettings {
   std::vector<std::string> anywhere;
   std::vector<std::string> in_database;
 };
-
-// Before this version, a role has only `settings.anywhere`.
-inline constexpr ClusterVersion kVersionOfDatabaseSettings{6};
 
 struct Role {
   Oid oid = 0;

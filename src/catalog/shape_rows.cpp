@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/error.h"
+#include "base/forms.h"
 #include "catalog/change_notes.h"
 #include "catalog/keys.h"
 #include "catalog/named_objects.h"
@@ -448,8 +449,8 @@ TxnId last_writer_of(txn::Store& store, Oid oid) {
 }
 
 std::uint32_t newest_shape_format(txn::Store& store) {
-  constexpr ClusterVersion kVersionOfFormat6{6};
-  return store.log().version() >= kVersionOfFormat6 ? kShapeFormat : 5;
+  static_assert(kShapeFormat == 6, "a new format needs a NewForm, and a line here");
+  return admits(store.log().version(), NewForm::kShapeFormat6) ? 6 : 5;
 }
 
 void write_shape(Session& session, const Schema& schema) {

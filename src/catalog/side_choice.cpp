@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/forms.h"
 #include "catalog/column_set.h"
 #include "catalog/manager.h"
 #include "catalog/side_entry.h"
@@ -104,7 +105,8 @@ std::span<const ColumnPosition> SideChoice::choose(Manager& manager, txn::Store&
       wide_bytes += bytes;
     }
   }
-  if (chosen_.empty() || !fits_side_key(key) || store.log().version() < kVersionOfSideEntries) {
+  if (chosen_.empty() || !fits_side_key(key) ||
+      !admits(store.log().version(), NewForm::kSideEntries)) {
     return {};
   }
   if (const SideDebugging debugging = side_debugging(); debugging != SideDebugging::kOff) {

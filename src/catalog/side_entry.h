@@ -29,9 +29,6 @@
 
 namespace baton::catalog {
 
-// An earlier release would take the cell for a pointer.
-inline constexpr ClusterVersion kVersionOfSideEntries{6};
-
 // Every side entry's key starts with this, and no large value's does.
 inline constexpr std::string_view kSideKeyPrefix = "\xFF";
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/forms.h"
 #include "catalog/side_choice.h"
 #include "catalog/side_entry.h"
 #include "catalog/side_move.h"
@@ -46,7 +47,7 @@ class SideMover {
         wait = std::min<Duration>(wait + kBetweenFloors, 1s);
       }
       if (Clock::now() >= next_look && store_.is_primary() &&
-          store_.log().version() >= kVersionOfSideEntries) {
+          admits(store_.log().version(), NewForm::kSideEntries)) {
         unless_it_fails("the tables", [&] { look_at_due_tables(); });
         next_look = after(pace_.tick);
       }

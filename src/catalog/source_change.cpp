@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "base/forms.h"
 #include "txn/store.h"
 
 namespace baton::catalog {
@@ -36,8 +37,7 @@ SourceChange SourceChange::decode(ByteReader& in) {
 }
 
 bool logs_source_changes(txn::Transaction& transaction) {
-  constexpr ClusterVersion kVersionOfSourceChanges{6};
-  return transaction.store().log().version() >= kVersionOfSourceChanges;
+  return admits(transaction.store().log().version(), NewForm::kSourceChanges);
 }
 
 }  // namespace baton::catalog

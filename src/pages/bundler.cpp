@@ -8,6 +8,7 @@
 #include <random>
 #include <vector>
 
+#include "base/forms.h"
 #include "io/waiting_disk.h"
 
 namespace baton::pages {
@@ -76,7 +77,7 @@ void Bundler::start() {
 }
 
 bool Bundler::may_write() const {
-  return spilling_ != Spilling::kNever && log_.version() >= kVersionOfBundles &&
+  return spilling_ != Spilling::kNever && admits(log_.version(), NewForm::kBundles) &&
          disk_.allows(io::DiskUse::kSlack);
 }
 

@@ -27,8 +27,6 @@
 
 namespace baton::pages {
 
-inline constexpr ClusterVersion kVersionOfBundles{6};
-
 // Where one page's piece is in its slice's file.
 struct StoredQueue {
   std::uint64_t offset = 0;

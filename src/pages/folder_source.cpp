@@ -4,6 +4,7 @@
 
 #include "base/compression.h"
 #include "base/error.h"
+#include "base/forms.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
 #include "log/frame.h"
@@ -13,7 +14,6 @@ namespace baton::pages {
 namespace {
 
 constexpr std::size_t kFullChunkBytes = kUsualCopyChunkBytes * 5 / 4;
-constexpr ClusterVersion kVersionOfInheritedMarks{6};
 constexpr std::size_t kMostPagesInChunk = 1024;
 // The sink waits for 30 s, and this may be waited twice.
 constexpr Duration kCopyWaitLimit = std::chrono::seconds(10);
@@ -133,7 +133,7 @@ void FolderSource::add_start(bool has_pages, const Checkpoint& checkpoint) {
   log::write_epochs(out, history.epochs);
   log::write_epochs(out, history.losses);
   out.fixed(log.mark_at(next_position_).checksum).fixed(log.version());
-  if (log.version() >= kVersionOfInheritedMarks) {
+  if (admits(log.version(), NewForm::kInheritedMarks)) {
     log::write_marks(out, log.marks_before(next_position_));
   }
 }

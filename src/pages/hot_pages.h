@@ -17,8 +17,6 @@
 
 namespace baton::pages {
 
-inline constexpr ClusterVersion kVersionOfHotPages{6};
-
 struct HotPages {
   // Of that stretch, without versions, scratch pages or parts of leaves. Never waits.
   static HotPages list(const Frames& frames, std::size_t stretch, bool has_evicted);

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/forms.h"
 #include "io/asker.h"
 #include "io/disk_budget.h"
 #include "io/repair_pace.h"
@@ -205,7 +206,7 @@ void Warmer::run() {
   }
   for (std::size_t stretch = 0;
        keeps_list_ && pause(stretch == 0 ? kBetweenLists : kBetweenStretches);) {
-    if (log_.version() >= kVersionOfHotPages) {
+    if (admits(log_.version(), NewForm::kHotPages)) {
       const HotPages listed = list(stretch);
       files_.write(stretch, listed);
       stretch = (stretch + 1) % listed.stretches;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "base/forms.h"
 #include "cluster/etcd/registry.h"
 #include "cluster/folder.h"
 #include "cluster/peers/call.h"
@@ -71,7 +72,7 @@ void warm_up_heirs(const Config& config, const cluster::RegistryContents& conten
            (member.name == record.primary && record.region.part != cluster::Part::kStandby) ||
            (!target.empty() && member.name != target);
   });
-  if (longest > 0s && record.version >= pages::kVersionOfHotPages) {
+  if (longest > 0s && admits(record.version, NewForm::kHotPages)) {
     cluster::ask_each(heirs, [&, deadline = after(longest)](const Member& heir) {
       if (status_of(config, heir).serving) {
         warm_up(config, heir, deadline);

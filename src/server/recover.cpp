@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "base/forms.h"
 #include "cluster/folder.h"
 #include "cluster/protocol/quorum.h"
 #include "cluster/protocol/region.h"
@@ -78,7 +79,7 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
   // A cluster's first record has no version yet, and a node may remember none at all.
   version = version < kThisRelease.oldest ? kThisRelease.newest : version;
   const txn::WallTime now = txn::WallTime::clock::now();
-  const bool has_mark = version >= txn::kVersionOfIdMark;
+  const bool has_mark = admits(version, NewForm::kIdMark);
   std::random_device random;
   next.spent =
       Epoch{raw(last) + std::uniform_int_distribution(cluster::kFewestEpochsSkipped,
@@ -86,7 +87,7 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
   next.id_lead = txn::lead_of_new_record(lead, last, txn::HasMark{has_mark}, now);
   next.id_mark = has_mark ? std::max(mark, txn::calendar_id(now)) : mark;
   // Then they may have opened on any log since the other nodes last heard from them.
-  if (!a_voter_remembers && version >= cluster::kVersionOfUnprovenStarts) {
+  if (!a_voter_remembers && admits(version, NewForm::kUnprovenStarts)) {
     add_unproven_start(next.unproven, {.epoch = next.spent});
   }
   next.region = latest_region(in_etcd.region, nodes);

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/bytes.h"
+#include "base/forms.h"
 #include "catalog/keys.h"
 #include "txn/scan.h"
 #include "txn/store.h"
@@ -134,8 +135,7 @@ bool TableSource::is_same_as(const TableSource& later) const {
 }
 
 bool can_store_fingerprints(txn::Transaction& transaction) {
-  constexpr ClusterVersion kVersionOfFingerprints{6};
-  return transaction.store().log().version() >= kVersionOfFingerprints;
+  return admits(transaction.store().log().version(), NewForm::kFingerprints);
 }
 
 Doubts read_doubts(const txn::View& view, const catalog::Subscription& subscription) {

@@ -1,5 +1,6 @@
 #include "tree/latched_entry.h"
 
+#include "base/forms.h"
 #include "runtime/task.h"
 #include "tree/chain.h"
 #include "tree/delta.h"
@@ -22,7 +23,7 @@ TxnId choose_mark_to_settle(const Forest& forest, const NodeView& leaf, int slot
   constexpr std::uint64_t kLongestLag = std::uint64_t{1} << 40;
   const bool is_due = (raw(writer) + slot) % kUpdatesForEach == 0 && below > leaf.settled_below() &&
                       raw(writer) - raw(below) < kLongestLag;
-  return is_due && forest.log.version() >= kVersionOfTightLeaves ? below : TxnId{};
+  return is_due && admits(forest.log.version(), NewForm::kTightLeaves) ? below : TxnId{};
 }
 
 }  // namespace

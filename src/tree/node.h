@@ -28,9 +28,6 @@ inline constexpr std::size_t kMaxValueBytes = 8000;
 // For whatever is stored as a series of values. Four fit in a page. Stored data depends on it.
 inline constexpr std::size_t kValuePieceBytes = 4000;
 
-// From which NodeView::settled_below() may be set.
-inline constexpr ClusterVersion kVersionOfTightLeaves{6};
-
 struct Entry {
   std::string_view key;
   std::string_view value;

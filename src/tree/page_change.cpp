@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/compression.h"
+#include "base/forms.h"
 #include "base/schedule_point.h"
 #include "base/short_bytes.h"
 #include "pages/redo.h"
@@ -118,7 +119,7 @@ void PageChange::edit(Page page, Edit kind, const WriteArguments& write_argument
 }
 
 PageChange::Edit PageChange::describe_node(const NodeView& contents, std::string& arguments) const {
-  if (contents.settled_below() == TxnId{} && forest_.log.version() >= kVersionOfTightLeaves) {
+  if (contents.settled_below() == TxnId{} && admits(forest_.log.version(), NewForm::kTightLeaves)) {
     const auto copy = std::make_unique_for_overwrite<PageBuffer>();
     std::memcpy(copy->bytes, contents.front().data() - NodeView::kTreeOffset, kPageBytes);
     Node marked(copy->bytes);

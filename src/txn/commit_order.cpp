@@ -1,5 +1,6 @@
 #include "txn/commit_order.h"
 
+#include "base/forms.h"
 #include "log/file_format.h"
 #include "runtime/task.h"
 #include "txn/commit_time.h"
@@ -109,7 +110,7 @@ std::uint64_t CommitOrder::wanted_lead() const {
 }
 
 TxnId CommitOrder::mark_for(TxnId id) const {
-  return log_.version() >= kVersionOfIdMark ? mark_to_pass(id) : TxnId{};
+  return admits(log_.version(), NewForm::kIdMark) ? mark_to_pass(id) : TxnId{};
 }
 
 TxnId CommitOrder::wanted_mark() const {

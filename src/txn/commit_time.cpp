@@ -7,11 +7,11 @@
 #include <iterator>
 
 #include "base/crypto.h"
+#include "base/forms.h"
 
 namespace baton::txn {
 namespace {
 
-constexpr ClusterVersion kVersionOfClockSteps{6};
 // In microseconds. The kernel slews both clocks alike, so only a step moves one against the other.
 constexpr std::int64_t kLeastClockStep = 1000;
 constexpr int kMostClockReadings = 100;
@@ -59,7 +59,7 @@ std::int64_t wall_micros() { return read_micros(CLOCK_REALTIME); }
 
 void stamp_commit(Ending& commit, const Snapshot& before, ClusterVersion version) {
   commit.commit_time = read_micros(CLOCK_REALTIME);
-  if (version < kVersionOfClockSteps ||
+  if (!admits(version, NewForm::kClockSteps) ||
       is_same_setting(before.clock,
                       {kThisBoot, commit.commit_time - read_micros(CLOCK_BOOTTIME)})) {
     return;

@@ -1,6 +1,7 @@
 #include "txn/fresh_reads.h"
 
 #include "base/error.h"
+#include "base/forms.h"
 #include "runtime/wait_event.h"
 #include "txn/read_lease.h"
 #include "txn/store.h"
@@ -23,7 +24,7 @@ void FreshReads::await(Deadline deadline) {
   if (store_.is_primary()) {
     return;
   }
-  if (store_.log().version() < kVersionOfFreshReads) {
+  if (!admits(store_.log().version(), NewForm::kFreshReads)) {
     throw unsupported("baton.fresh_reads on a replica before cluster version 6");
   }
   const std::uint64_t round = begun_.load() + 1;

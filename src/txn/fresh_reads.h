@@ -20,8 +20,6 @@ namespace baton::txn {
 
 class Store;
 
-inline constexpr ClusterVersion kVersionOfFreshReads{6};
-
 class FreshReads {
  public:
   explicit FreshReads(Store& store) : store_(store) {}

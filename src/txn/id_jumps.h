@@ -29,7 +29,6 @@ namespace baton::txn {
 
 inline constexpr unsigned kEraBits = 40;
 inline constexpr std::uint64_t kIdsInEra = std::uint64_t{1} << kEraBits;
-inline constexpr ClusterVersion kVersionOfIdMark{6};
 
 using WallTime = std::chrono::system_clock::time_point;
 

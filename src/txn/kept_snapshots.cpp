@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/forms.h"
 #include "txn/commit_time.h"
 #include "txn/core.h"
 #include "txn/forwarded_error.h"
@@ -81,7 +82,7 @@ KeptSnapshots::KeptSnapshots(Core& core, std::string_view encoded)
 
 Lsn KeptSnapshots::keep(std::string_view name, std::string_view token, std::uint32_t owner,
                         std::chrono::microseconds lifetime) {
-  if (core_.log.version() < kVersionOfKeptSnapshots) {
+  if (!admits(core_.log.version(), NewForm::kKeptSnapshots)) {
     throw unsupported("keeping a snapshot before cluster version 6");
   }
   if (!is_snapshot_name(name)) {
@@ -152,7 +153,7 @@ std::string KeptSnapshots::token_named(std::string_view name) {
 }
 
 std::string KeptSnapshots::token_at(std::int64_t time) {
-  if (core_.log.version() < kVersionOfKeptSnapshots) {
+  if (!admits(core_.log.version(), NewForm::kKeptSnapshots)) {
     throw unsupported("reading the past before cluster version 6");
   }
   return perform({.kind = Request::Kind::kAt, .micros = time}).kept.token;
@@ -174,7 +175,8 @@ void KeptSnapshots::expire() { table_.expire(wall_micros()); }
 
 KeptSnapshots::Reply KeptSnapshots::perform(const Request& request) {
   if (request.kind == Request::Kind::kFind &&
-      (core_.log.version() < kVersionOfKeptSnapshots || !is_snapshot_name(request.kept.name))) {
+      (!admits(core_.log.version(), NewForm::kKeptSnapshots) ||
+       !is_snapshot_name(request.kept.name))) {
     return {request.kept};
   }
   for (const Deadline deadline = after(kWaitForPrimary);;) {
@@ -226,7 +228,7 @@ std::string KeptSnapshots::answer(std::string_view request) {
     ByteReader in(request);
     const Request decoded{in.varint<Request::Kind>(), KeptSnapshot::decode(in),
                           in.varint<std::int64_t>()};
-    if (!core_.order.leading() || core_.log.version() < kVersionOfKeptSnapshots) {
+    if (!core_.order.leading() || !admits(core_.log.version(), NewForm::kKeptSnapshots)) {
       throw no_keeper();
     }
     const Reply reply = serve(decoded, after(kBriefWait));

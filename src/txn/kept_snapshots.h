@@ -26,8 +26,6 @@
 
 namespace baton::txn {
 
-inline constexpr ClusterVersion kVersionOfKeptSnapshots{6};
-
 class KeptSnapshots {
  public:
   // Carries a request to answer() on the primary, and returns the reply, or nothing if that node is

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/forms.h"
 #include "io/traffic.h"
 #include "runtime/thread.h"
 #include "tree/absent_leaf.h"
@@ -151,7 +152,7 @@ void Store::promote(std::chrono::milliseconds least_lost) {
     orphans_ = std::make_unique<Orphans>(*core_, state);
     core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
-    if (log().version() >= kVersionOfKeptSnapshots) {
+    if (admits(log().version(), NewForm::kKeptSnapshots)) {
       core_->past.emplace(*core_, state.snapshot, Lsn{replay_->position().value()});
     }
     core_->slots.inherit_claims();

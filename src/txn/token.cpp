@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/crypto.h"
 #include "base/error.h"
+#include "base/forms.h"
 #include "tree/descent.h"
 #include "txn/kept_snapshots.h"
 #include "txn/transaction.h"
@@ -97,7 +98,7 @@ std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
   snapshot.encode(to);
   const log::EpochStart writer = forest.log.history().writer_of(snapshot.position);
   to.varint(writer.epoch).fixed(writer.nonce).fixed(forest.log.mark_at(snapshot.position).checksum);
-  if (forest.log.version() >= kVersionOfKeptSnapshots) {
+  if (admits(forest.log.version(), NewForm::kKeptSnapshots)) {
     to.varint(snapshot.commit_time);
   }
   to.bytes(authenticate(bytes, key, kCodeBytes));

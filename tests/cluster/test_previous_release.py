@@ -1,4 +1,4 @@
-"""A cluster of the previous release's own program is upgraded one node at a time, and back."""
+"""A cluster of an earlier release's own program is upgraded one node at a time, and back."""
 
 import pytest
 import test_backup
@@ -47,15 +47,16 @@ def contents(cluster, node=None):
 @pytest.mark.long
 @pytest.mark.parametrize("options", [[], ["--page-servers=2", "--page-copies=2"]],
                          ids=["full copies", "page servers"])
+@pytest.mark.parametrize("old, version", [("baton-0.5.0", 5), ("baton-0.6.0", 6)])
 def test_it_is_upgraded_put_back_and_upgraded_under_load(start_cluster, build, baton, vault,
-                                                         restore, options):
-    cluster = start_cluster(options=options, program="baton-0.5.0")
+                                                         restore, options, old, version):
+    cluster = start_cluster(options=options, program=old)
     vault.receive_from(cluster)
     cluster.load_night(ACCOUNTS)
     cluster.psql((ROOT / "tests/formats/sample.sql").read_text())
     cluster.psql("ALTER SUBSCRIPTION away SET (slot_name = NONE); DROP SUBSCRIPTION away")
     cluster.run(cluster.program, "backup", "take", "-f", vault.folder, "--dir", cluster.folder)
-    neighbour = start_cluster(replicas=0, program="baton-0.5.0")
+    neighbour = start_cluster(replicas=0, program=old)
     cluster.psql(SHARED + "CREATE PUBLICATION p FOR TABLE outgoing")
     neighbour.psql(SHARED + "CREATE PUBLICATION p FOR TABLE incoming")
     subscribe(cluster, neighbour)
@@ -71,17 +72,17 @@ def test_it_is_upgraded_put_back_and_upgraded_under_load(start_cluster, build, b
         neighbour.psql(f"INSERT INTO incoming VALUES ({steps})")
 
     with Payers(cluster, ACCOUNTS, sessions=4) as payers:
-        for program, newest in ("baton", 6), ("baton-0.5.0", 5), ("baton", 6):
+        for program, newest in ("baton", 7), (old, version), ("baton", 7):
             primary = cluster.primary()
             for node in sorted(range(len(cluster.status())), key=lambda node: node == primary):
                 install(cluster, node, build / program)
                 take_step()
             await_versions(cluster, "newest_version", newest)
-            await_versions(cluster, "cluster_version", 5)
+            await_versions(cluster, "cluster_version", version)
             catch_up(cluster, neighbour)
             catch_up(neighbour, cluster)
             vault.wait_for(cluster)
-        raise_version(cluster, baton, 6)
+        raise_version(cluster, baton)
         take_step()
     payers.check()
 

@@ -44,13 +44,13 @@ def test_every_node_is_upgraded_and_put_back_under_load(start_cluster, build, ba
     cluster = start_cluster(memory="64MB", options=options)
     cluster.load_night(ACCOUNTS)
     with Payers(cluster, ACCOUNTS, sessions=4) as payers:
-        for program, newest in ("baton-next", 7), ("baton", 6), ("baton-next", 7):
+        for program, newest in ("baton-next", 8), ("baton", 7), ("baton-next", 8):
             for node in reversed(range(len(cluster.status()))):
                 install(cluster, node, build / program)
                 payers.wait_for(50)
             await_versions(cluster, "newest_version", newest)
-            await_versions(cluster, "cluster_version", 6)
-        raise_version(cluster, baton)
+            await_versions(cluster, "cluster_version", 7)
+        raise_version(cluster, baton, 8)
         payers.wait_for(50)
     payers.check()
 
@@ -58,16 +58,16 @@ def test_every_node_is_upgraded_and_put_back_under_load(start_cluster, build, ba
 def test_an_old_release_holds_the_version_back_and_is_shut_out_once_it_has_risen(cluster, build,
                                                                                  baton):
     cluster.psql("CREATE TABLE kept AS SELECT 7 AS n")
-    assert baton("raise-version", "--dir", cluster.folder).stdout == "the cluster version is 6\n"
+    assert baton("raise-version", "--dir", cluster.folder).stdout == "the cluster version is 7\n"
     for node in 0, 1:
         install(cluster, node, build / "baton-next")
     assert "GOES UP TO" in baton("status", "--dir", cluster.folder).stdout
     stop(cluster, 2)
-    wait_until(lambda: "node2 last ran a release that goes up to version 6"
+    wait_until(lambda: "node2 last ran a release that goes up to version 7"
                in baton("raise-version", "--dir", cluster.folder).stderr, "it is refused")
     cluster.start_node(2, build / "baton-next")
     cluster.wait_until_all_serve()
-    raise_version(cluster, baton)
+    raise_version(cluster, baton, 8)
     cluster.wait_until_all_serve()
     cluster.wait_for_replicas()
     stop(cluster, 2)
@@ -75,7 +75,7 @@ def test_an_old_release_holds_the_version_back_and_is_shut_out_once_it_has_risen
     def old_release_ends():
         assert cluster.start_node(2).wait(PATIENCE_SECONDS) == 1
         last_line = (cluster.folder / "node2.log").read_text().splitlines()[-1]
-        assert "the cluster version has been raised to 7" in last_line
+        assert "the cluster version has been raised to 8" in last_line
 
     etcd = Etcd(cluster)
     etcd.stop()
@@ -91,7 +91,7 @@ def test_an_old_release_holds_the_version_back_and_is_shut_out_once_it_has_risen
 def test_a_record_that_is_made_again_gets_the_version_of_the_log(cluster, build, baton):
     for node in range(3):
         install(cluster, node, build / "baton-next")
-    raise_version(cluster, baton)
+    raise_version(cluster, baton, 8)
     cluster.wait_until_all_serve()
     cluster.kill(0, 1, 2)
     etcd = Etcd(cluster)
@@ -102,4 +102,4 @@ def test_a_record_that_is_made_again_gets_the_version_of_the_log(cluster, build,
         says(cluster, node, "detail", "run baton recover")
     recover = ("recover", "--dir", cluster.folder, "--trust", "node0,node1,node2")
     wait_until(lambda: baton(*recover).returncode == 0, "the record is made again")
-    wait_until(lambda: etcd.get("record")["version"] == 7, "it has the version")
+    wait_until(lambda: etcd.get("record")["version"] == 8, "it has the version")

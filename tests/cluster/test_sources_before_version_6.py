@@ -20,5 +20,5 @@ def test_a_stop_outlasts_restarts_and_a_raised_version(start_cluster, standalone
 
     standalone.psql(LOSSES["attached with rows"][0])
     assert stop_of(cluster, standalone)
-    raise_version(cluster, baton, 6)
+    raise_version(cluster, baton)
     copy_as_told(cluster, standalone, stop_of(cluster, standalone))

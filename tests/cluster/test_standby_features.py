@@ -76,7 +76,7 @@ def test_it_waits_for_cluster_version_6(start_cluster, build, baton, tmp_path):
         wait_until(lambda: "once its cluster version is 6" in baton(
             "status", "--dir", tmp_path / "cluster1").stdout, "it says why it waits")
         assert "standby" not in baton("status", "--dir", source.folder).stdout
-        raise_version(source, baton, 6)
+        raise_version(source, baton)
         standby = starting.result()
     add_row(source)
     check_equal(source, standby)

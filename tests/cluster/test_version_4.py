@@ -92,7 +92,7 @@ def test_it_lands_on_version_6_and_is_mended_once(start_cluster, build, program,
     change_program(cluster, build / "baton")
     compute_all_again(cluster)
     assert_all_mended(cluster)
-    await_versions(cluster, "cluster_version", 6)
+    await_versions(cluster, "cluster_version", 7)
     cluster.psql("UPDATE parted SET v = v; UPDATE people SET name = name")  # The rows move.
     change_program(cluster, build / "baton")
     assert_all_mended(cluster)  # A login waits until the primary has seen that they fit.
@@ -161,7 +161,7 @@ def test_what_the_previous_release_missed_is_mended_at_version_6(start_cluster, 
     install(cluster, (cluster.primary() + 1) % 3, build / "baton")
     assert cluster.rows("SELECT count(*) FROM checked", (cluster.primary() + 1) % 3) == [(1,)]
 
-    raise_version(cluster, baton, 6)
+    raise_version(cluster, baton)
     wait_until(lambda: not cluster.rows("SELECT convalidated FROM pg_constraint "
                                         "WHERE conname = 'matches'")[0][0], "the mend is under way")
     cluster.psql("CREATE TABLE later (v text); CREATE INDEX ON plain (f(v, v))")
@@ -215,7 +215,7 @@ def raise_with_the_mend_held_up(start_cluster, build, baton):
     for node in range(3):
         cluster.psql("SELECT", node)  # From here on it would not hold logins back as the primary.
     mends = in_logs(cluster, 'rows of "slow"')
-    raise_version(cluster, baton, 6)
+    raise_version(cluster, baton)
     wait_until(lambda: in_logs(cluster, 'rows of "slow"') > mends, "it compares that table")
     return cluster
 
@@ -249,7 +249,7 @@ def test_the_raise_finds_a_duplicate_that_a_stale_key_took(start_cluster, build,
     change_program(cluster, build / program)
     cluster.psql(r"INSERT INTO slugs VALUES ('sam', '\x17f')")
     change_program(cluster, build / "baton")
-    raise_version(cluster, baton, 6)
+    raise_version(cluster, baton)
     wait_until(lambda: cluster.rows(WAITING) == [("slugs",)], "all is compared")
     with cluster.connect() as session, pytest.raises(psycopg.errors.UniqueViolation):
         session.execute("""ALTER TABLE slugs DROP s,
@@ -277,5 +277,5 @@ def test_going_back_finds_what_is_in_doubt_as_it_was(start_cluster, build, baton
         assert cluster.rows(WAITING) == []
         with cluster.connect() as session, pytest.raises(psycopg.errors.UniqueViolation):
             session.execute("SET search_path = app, public; INSERT INTO t VALUES ('aB')")
-    raise_version(cluster, baton, 6)
+    raise_version(cluster, baton)
     wait_until(lambda: cluster.rows(WAITING) == [("by_f",), ("pay",)], "both wait")

@@ -97,7 +97,7 @@ def test_raising_the_version_keeps_commits_in_two_zones(start_cluster, build, ba
     wait_until(lambda: cluster.switch_over(0), "the lone voter leads")
     with Payers(cluster, ACCOUNTS, sessions=4) as payers:
         payers.wait_for(50)
-        raise_version(cluster, baton, 6)
+        raise_version(cluster, baton)
         assert cluster.primary() == 0
         payers.wait_for(50)
     payers.check()

@@ -1,4 +1,5 @@
 #include "cluster/protocol/unproven_starts.h"
+#include "base/forms.h"
 
 #include <gtest/gtest.h>
 
@@ -12,7 +13,7 @@ const log::History kLog{.epochs = {{Epoch{1}, log::kLogStart}, {Epoch{3}, Lsn{70
 
 Lsn parting_with(std::vector<UnprovenStart> starts, Epoch now = Epoch{100}) {
   return unmet_parting({.epoch = now, .unproven = std::move(starts)}, kLog,
-                       kVersionOfUnprovenStarts);
+                       version_of(NewForm::kUnprovenStarts));
 }
 
 TEST(UnprovenStarts, OnlyEpochsAfterTheLogsLastCount) {

@@ -430,11 +430,11 @@ def test_a_stop_outlasts_the_raising_of_the_version(start_cluster, start_postgre
     cluster, postgres = start_cluster(program="baton-0.5.0"), start_postgres()
     for node in 2, 1, 0:
         install(cluster, node, build / "baton")
-    await_versions(cluster, "newest_version", 6)
+    await_versions(cluster, "newest_version", 7)
     follow_root(cluster, postgres)
     postgres.psql("DROP TABLE low")
     assert stop_of(cluster, postgres)
-    raise_version(cluster, baton, 6)
+    raise_version(cluster, baton)
     cluster.wait_until_all_serve()
     assert '"public.t"' in (stop := stop_of(cluster, postgres) or "")
     copy_as_told(cluster, postgres, stop)

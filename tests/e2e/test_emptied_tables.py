@@ -120,7 +120,7 @@ def test_a_table_that_returns_keeps_no_stale_row(standalone, publisher, meanwhil
     assert standalone.rows(IDS) == [(2,)]
 
 
-@pytest.mark.parametrize("version", [5, 6])
+@pytest.mark.parametrize("version", [5, 7])
 def test_a_table_that_left_under_the_previous_release_keeps_no_stale_row(
         start_cluster, start_postgres, build, baton, version):
     here, there = start_cluster(program="baton-0.5.0"), start_postgres()
@@ -134,9 +134,9 @@ def test_a_table_that_left_under_the_previous_release_keeps_no_stale_row(
         catch_up(here, there)
     for node in 2, 1, 0:
         install(here, node, build / "baton")
-    await_versions(here, "newest_version", 6)
-    if version == 6:
-        raise_version(here, baton, 6)
+    await_versions(here, "newest_version", 7)
+    if version == 7:
+        raise_version(here, baton)
     here.wait_until_all_serve()
     there.psql("ALTER PUBLICATION p ADD TABLE t, empty")
     here.psql(REFRESH)

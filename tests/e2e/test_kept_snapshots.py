@@ -153,7 +153,7 @@ def test_they_and_their_roles_wait_for_cluster_version_6(start_cluster, build, b
                         "CREATE TABLE t (a text DEFAULT baton_snapshot_at(now()))"):
             with pytest.raises(errors.FeatureNotSupported, match="cluster version 6"):
                 session.execute(refused)
-    raise_version(cluster, baton, 6)
+    raise_version(cluster, baton)
     cluster.psql(f"{grant}; CREATE VIEW v AS SELECT baton_snapshot_at(now())")
     cluster.wait_for_replicas()
     token = keep(cluster, "a", node=(cluster.primary() + 1) % 3)

@@ -1,6 +1,7 @@
 // Queues that are stored in bundles, against reads, writes, checkpoints, damage and power cuts.
 #include <gmock/gmock.h>
 
+#include "base/forms.h"
 #include "pages/changes.h"
 #include "pages/counters.h"
 #include "pages/neighbour_reads.h"
@@ -396,7 +397,7 @@ TEST_F(PooledBundles, TheQueuesOfPagesThatOftenMissAreNotSpilled) {
 TEST_F(PooledBundles, NoneIsMadeBeforeTheClustersVersionAllowsIt) {
   options_.spilling = Spilling::kAtRandom;
   open(3000, log::Log::Replicas::kSynchronous);
-  ASSERT_LT(storage().log().version(), kVersionOfBundles);
+  ASSERT_LT(storage().log().version(), version_of(NewForm::kBundles));
   queue_for_all(1);
   EXPECT_FALSE(slice().has_had_bundles());
   expect_all(2);

@@ -4,6 +4,6 @@
 namespace baton {
 
 const Release kThisRelease{
-    .name = BATON_VERSION "+next", .oldest = ClusterVersion{5}, .newest = ClusterVersion{7}};
+    .name = BATON_VERSION "+next", .oldest = ClusterVersion{5}, .newest = ClusterVersion{8}};
 
 }  // namespace baton

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/forms.h"
 #include "cluster/protocol/region.h"
 
 namespace baton::cluster {
@@ -207,12 +208,12 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
 void Membership::require_fit_for_role(const Record& record) const {
   require_supported(record.version);
   // An earlier release would have other nodes copy it, and could not start it without a copy.
-  if (constexpr ClusterVersion kLeast{6};
-      peers_.self().borrows && record.revision != 0 && record.version < kLeast) {
+  if (peers_.self().borrows && record.revision != 0 &&
+      !admits(record.version, NewForm::kBorrowingReplicas)) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "a borrowing replica needs cluster version {}, and this cluster has {}; finish "
                    "its upgrade first",
-                   raw(kLeast), raw(record.version));
+                   raw(version_of(NewForm::kBorrowingReplicas)), raw(record.version));
   }
   if (peers_.self().never_votes && contains(record.voters, peers_.self().name)) {
     throw SqlError(

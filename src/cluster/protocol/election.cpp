@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/forms.h"
 #include "cluster/protocol/protocol.h"
 #include "cluster/protocol/rules.h"
 #include "cluster/protocol/unproven_starts.h"
@@ -116,7 +117,7 @@ std::optional<Record> Protocol::nominate(const Beacon& own, ClusterVersion versi
   next.incarnation = best.incarnation;
   next.vouched = std::move(vouched);
   if (note_.epoch != Epoch{} && rests_on_restarted_disks(votes, record_, next.vouched) &&
-      std::max(record_.version, version) >= kVersionOfUnprovenStarts) {
+      admits(std::max(record_.version, version), NewForm::kUnprovenStarts)) {
     add_unproven_start(next.unproven, {next.epoch, best.tip});
   }
   return next;

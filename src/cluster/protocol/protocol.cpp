@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/forms.h"
 #include "cluster/protocol/rules.h"
 #include "cluster/protocol/zones.h"
 
@@ -134,9 +135,9 @@ void Protocol::pair_with(const Partner& partner) {
   if (!tenure_) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{} is not the primary", name_);
   }
-  if (record_.version < kVersionOfRegions) {
+  if (!admits(record_.version, NewForm::kRegions)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "a standby needs cluster version {}",
-                   raw(kVersionOfRegions));
+                   raw(version_of(NewForm::kRegions)));
   }
   if (!partner.name.empty() && !present.empty() && partner.name != present) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,

@@ -1,4 +1,5 @@
 #include "cluster/protocol/region.h"
+#include "base/forms.h"
 
 #include <fmt/format.h>
 
@@ -230,9 +231,9 @@ std::string RegionGuard::why_not_following(const Record& own) const {
   if (!partners_) {
     return fmt::format("this standby has not heard from the etcd of {}", partner);
   }
-  if (partners_->version < kVersionOfRegions) {
+  if (!admits(partners_->version, NewForm::kRegions)) {
     return fmt::format("{} can have a standby once its cluster version is {}", partner,
-                       raw(kVersionOfRegions));
+                       raw(version_of(NewForm::kRegions)));
   }
   if (partners_->region.part == Part::kStandby) {
     return fmt::format("{} is a standby too; run baton promote in one of the two", partner);

@@ -14,7 +14,6 @@
 
 namespace baton::cluster {
 
-inline constexpr ClusterVersion kVersionOfRegions{6};
 // A region that has a partner, and has had no primary for this long, may have been given up.
 inline constexpr Duration kShutAfter = std::chrono::seconds(15);
 

@@ -1,4 +1,5 @@
 #include "cluster/protocol/unproven_starts.h"
+#include "base/forms.h"
 
 #include <algorithm>
 
@@ -31,7 +32,7 @@ void add_unproven_start(std::vector<UnprovenStart>& starts, UnprovenStart start)
 
 Lsn unmet_parting(const Record& record, const log::History& log, ClusterVersion version) {
   // Nothing says where such an epoch began.
-  if (version < kVersionOfUnprovenStarts &&
+  if (!admits(version, NewForm::kUnprovenStarts) &&
       record.epoch > successor(std::max(log.last_epoch(), record.spent))) {
     return log::kLogStart;
   }

@@ -14,8 +14,6 @@
 
 namespace baton::cluster {
 
-inline constexpr ClusterVersion kVersionOfUnprovenStarts{6};
-
 // Adds one, unless it is there. The list stays short: its oldest two merge into one that covers
 // both.
 void add_unproven_start(std::vector<UnprovenStart>& starts, UnprovenStart start);

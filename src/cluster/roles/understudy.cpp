@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
+#include "base/forms.h"
 #include "replication/messages.h"
 #include "runtime/thread.h"
 
@@ -119,7 +120,7 @@ void Understudy::sweep(const std::string& primary, std::uint64_t request,
              (is_hurried || requested_ == request);
     };
     pages::Warmer& warmer = store.storage().warmer();
-    if (warmer.is_worthwhile() && store.log().version() >= pages::kVersionOfHotPages) {
+    if (warmer.is_worthwhile() && admits(store.log().version(), NewForm::kHotPages)) {
       warmer.sweep({ask_primary, share, is_hurried, go_on});
     }
   });

@@ -6,6 +6,7 @@
 #include "txn/store.h"
 #include "types/scan.h"
 
+#include "base/forms.h"
 #include "catalog/change_format.h"
 #include "catalog/column_set.h"
 #include "catalog/system_columns.h"
@@ -78,7 +79,7 @@ bool is_short_code(const Edit& edit, Type type) {
   constexpr std::int32_t kLongestCode = 8;
   return (type.id == TypeId::kBpchar || type.id == TypeId::kVarchar) && type.typmod > 0 &&
          type.typmod <= kTypmodOfNoLength + kLongestCode &&
-         edit.transaction().store().log().version() >= catalog::kVersionOfSideEntries;
+         admits(edit.transaction().store().log().version(), NewForm::kSideEntries);
 }
 
 }  // namespace
@@ -149,7 +150,7 @@ void set_storage(Edit& edit, Table& table, ColumnPosition position, std::string_
                    : is("external") ? kExternal
                                     : kDefault;
   if (column.storage != kDefault &&
-      edit.transaction().store().log().version() < catalog::kVersionOfSideEntries) {
+      !admits(edit.transaction().store().log().version(), NewForm::kSideEntries)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "SET STORAGE needs cluster version 6")
         .with_hint("Run `baton raise-version`.");
   }

@@ -1,6 +1,7 @@
 // How an Edit locks relations, to change them or to rely on them.
 #include <algorithm>
 
+#include "base/forms.h"
 #include "base/schedule_point.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/edit.h"
@@ -124,7 +125,7 @@ void Edit::hold(std::uint64_t object) {
 
 void Edit::require_in_every_release(const Table* table) {
   if (table != nullptr && table->kind == TableKind::kSystem && table->name == "baton_snapshots" &&
-      transaction().store().log().version() < txn::kVersionOfKeptSnapshots) {
+      !admits(transaction().store().log().version(), NewForm::kKeptSnapshots)) {
     throw unsupported("a definition that uses baton_snapshots before cluster version 6");
   }
 }

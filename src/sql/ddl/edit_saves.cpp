@@ -20,11 +20,10 @@ namespace {
 // release adds to it is never taken for an earlier one's.
 void raise_format(Table& table, const catalog::Catalog& before, std::uint32_t newest) {
   const Table* old = before.find_table(table.oid);
-  const bool waits =
-      old != nullptr && old->format < newest &&
-      (newest == catalog::kShapeFormat
-           ? is_outdated(*old, before)
-           : is_outdated_for_previous_release(*old, before) || !has_rows_in_place(*old, before));
+  const bool waits = old != nullptr && old->format < newest &&
+                     (newest > 5 ? is_outdated(*old, before)
+                                 : is_outdated_for_previous_release(*old, before) ||
+                                       !has_rows_in_place(*old, before));
   table.format = std::max(table.format, waits ? old->format : newest);
 }
 

@@ -1,10 +1,12 @@
 #include "sql/ddl/generated.h"
 
+#include "base/forms.h"
 #include "catalog/column_set.h"
 #include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
 #include "catalog/postponed.h"
 #include "catalog/shape_rows.h"
+#include "txn/store.h"
 
 namespace baton::sql::ddl {
 
@@ -63,7 +65,7 @@ bool postpone_as_restored(Edit& edit, Table& table, const ast::alter::SetStorage
     return false;
   }
   // Release 0.5.0 would take the mark for leave to overwrite the values.
-  if (catalog::newest_shape_format(edit.transaction().store()) != catalog::kShapeFormat) {
+  if (!admits(edit.transaction().store().log().version(), NewForm::kUpgradeMarks)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    R"(column "{}" of table "{}" awaits its upgrade, which needs cluster version 6)",
                    column.name, table.name)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/forms.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/sequences.h"
 #include "txn/store.h"
@@ -93,7 +94,7 @@ Oid find_role(const Edit& edit, const ast::RoleSpec& role) {
 
 Oid rely_on_role(Edit& edit, Oid role) {
   if ((role == catalog::kKeepSnapshotsRole || role == catalog::kReadHistoryRole) &&
-      edit.transaction().store().log().version() < catalog::kVersionOfSnapshotRoles) {
+      !admits(edit.transaction().store().log().version(), NewForm::kSnapshotRoles)) {
     throw unsupported(
         fmt::format("role {} before cluster version 6", edit.catalog()->rights().name_of(role)));
   }

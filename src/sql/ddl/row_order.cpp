@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "base/forms.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
+#include "txn/store.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -21,7 +23,7 @@ std::optional<std::string_view> row_order_of(const Table& table) {
 
 // Release 0.5.0 would give a new key the rows, and could not restore its own dump.
 bool has_row_orders(const Edit& edit) {
-  return catalog::newest_shape_format(edit.transaction().store()) == catalog::kShapeFormat;
+  return admits(edit.transaction().store().log().version(), NewForm::kRowOrders);
 }
 
 bool is_time(types::Type type) {

@@ -1,5 +1,6 @@
 #include "sql/ddl/stray_rows.h"
 
+#include "base/forms.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
@@ -9,8 +10,6 @@
 
 namespace baton::sql::ddl {
 namespace {
-
-constexpr ClusterVersion kVersionOfStrayRows{6};
 
 // Whether the key of `above` is known to name `member` for every row under `top`. A user's function
 // is not asked, since a restore goes unchecked just where that has failed.
@@ -59,7 +58,7 @@ void set_stray_rows(Edit& edit, Oid table, bool has_any) {
   if (catalog::has_stray_rows(edit.catalog()->table(table)) == has_any) {
     return;
   }
-  if (has_any && edit.transaction().store().log().version() < kVersionOfStrayRows) {
+  if (has_any && !admits(edit.transaction().store().log().version(), NewForm::kStrayRows)) {
     throw unsupported("keeping rows outside their partitions' bounds at this cluster version")
         .with_hint("Raise the cluster's version first.");
   }

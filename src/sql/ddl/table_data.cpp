@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/forms.h"
 #include "base/schedule_point.h"
 #include "base/short_bytes.h"
 #include "catalog/column_set.h"
@@ -190,7 +191,7 @@ void choose_to_store_included(const Edit& edit, const Table& table, Index& index
   const auto is_postponed = [&](ColumnPosition column) { return table.columns[column].postponed; };
   if (!index.included.empty() && !index.is_declared_unique() &&
       std::ranges::none_of(index.included, is_postponed) &&
-      catalog::newest_shape_format(edit.transaction().store()) == catalog::kShapeFormat) {
+      admits(edit.transaction().store().log().version(), NewForm::kIncludedColumns)) {
     index.stores_included = true;
     catalog::merge_columns(index.uses, index.included);
   }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/forms.h"
 #include "catalog/shape_rows.h"
 #include "catalog/verifier.h"
 #include "sql/roles/role_rows.h"
@@ -298,7 +299,7 @@ void change_settings(Edit& edit, const ast::AlterRoleSetting& statement,
     require_database(edit, statement.database);
   }
   const bool can_store_all =
-      edit.transaction().store().log().version() >= catalog::kVersionOfDatabaseSettings;
+      admits(edit.transaction().store().log().version(), NewForm::kDatabaseSettings);
   const Oid oid = statement.role ? ddl::find_role(edit, *statement.role) : catalog::kBootstrapRole;
   Role role = lock_role_if(edit, oid, [&](const Role& now) {
     statement.role ? require_may_give_settings(edit, now)

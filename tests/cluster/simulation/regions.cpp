@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/forms.h"
 #include "cluster/simulation/world.h"
 
 namespace baton::cluster::simulation {
@@ -19,9 +20,9 @@ World::World(World& source, std::size_t count, Duration lease)
                     .partner = {source.name},
                     .lease_ms = static_cast<std::uint64_t>(lease / 1ms)});
   for (World* region : {this, &source}) {
-    region->etcd.record.version = kVersionOfRegions;
+    region->etcd.record.version = baton::version_of(NewForm::kRegions);
     for (Machine& machine : region->machines) {
-      machine.newest_version = kVersionOfRegions;
+      machine.newest_version = baton::version_of(NewForm::kRegions);
     }
   }
 }

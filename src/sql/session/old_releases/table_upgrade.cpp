@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/forms.h"
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
 #include "catalog/misfit_index.h"
@@ -20,6 +21,7 @@
 #include "sql/session/old_releases/lost_domains.h"
 #include "sql/session/old_releases/lost_uses.h"
 #include "sql/session/old_releases/value_trials.h"
+#include "txn/store.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -64,7 +66,7 @@ Outcome attempt_in(Edit& edit, const Table& table, std::string_view subject,
 // Before that, release 0.5.0 may lead again. It takes whatever is postponed for something to
 // compute again, and does not know of stray rows.
 bool can_mark_doubts(Edit& edit) {
-  return catalog::newest_shape_format(edit.transaction().store()) == catalog::kShapeFormat;
+  return admits(edit.transaction().store().log().version(), NewForm::kUpgradeMarks);
 }
 
 class TableUpgrade {
@@ -347,7 +349,7 @@ bool confirm_partitions(Edit& edit, const Table& table) {
 }  // namespace
 
 std::vector<Oid> awaited_tables(const catalog::Catalog& catalog, txn::Store& store) {
-  const bool is_raised = catalog::newest_shape_format(store) == catalog::kShapeFormat;
+  const bool is_raised = admits(store.log().version(), NewForm::kShapeFormat6);
   return relations_where(catalog, [&](const Table& table) {
     return is_raised ? is_outdated(table, catalog)
                      : is_outdated_for_previous_release(table, catalog);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/forms.h"
 #include "catalog/partitions.h"
 #include "catalog/postponed.h"
 #include "catalog/shape_rows.h"
@@ -15,6 +16,7 @@
 #include "sql/session/old_releases/lost_domains.h"
 #include "sql/session/old_releases/lost_uses.h"
 #include "sql/session/old_releases/table_upgrade.h"
+#include "txn/store.h"
 
 namespace baton::sql {
 namespace {
@@ -127,7 +129,7 @@ bool has_outdated_key(const catalog::Table& table, const catalog::Catalog& catal
 void require_compared_keys(const Engine& engine, const catalog::Catalog& catalog,
                            std::span<const catalog::Oid> written) {
   if (written.empty() || engine.has_upgraded_tables || !engine.store.is_primary() ||
-      catalog::newest_shape_format(engine.store) != catalog::kShapeFormat) {
+      !admits(engine.store.log().version(), NewForm::kShapeFormat6)) {
     return;
   }
   for (const catalog::Oid oid : written) {
