@@ -145,10 +145,11 @@ struct SideMove::Work {
   Arena arena;
 };
 
-// Eight moves at once then take a thirty-second of it.
+// Eight moves at once then take a thirty-second of it, or one range each.
 std::size_t SideMove::most_ranges_copied(std::uint64_t room) const {
   constexpr std::uint64_t kSharesInRoom = 256;
-  return std::min<std::uint64_t>(room / kSharesInRoom / range_bytes_, kMostRanges);
+  return std::clamp<std::uint64_t>(room / kSharesInRoom / range_bytes_, room == 0 ? 0 : 1,
+                                   kMostRanges);
 }
 
 SideMove::Progress SideMove::step(std::uint64_t room) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "txn/commit_order.h"
-#include "txn/retention.h"
+#include "txn/snapshot_costs.h"
 #include "txn/store.h"
 #include "txn/write_room.h"
 
@@ -29,14 +29,14 @@ void describe_store(txn::Store& store, NodeStatus& status) {
 }
 
 void describe_horizon(txn::Store& store, NodeStatus& status, txn::Store::Count count) {
-  const std::uint64_t kept = store.retained_bytes(count);
-  status.retained_bytes = std::min(kept, store.bytes_retained_for(store.floor(), count));
-  status.cleanup_bytes = kept - status.retained_bytes;
-  for (const std::string& warning : store.retention_warnings()) {
+  const txn::SnapshotCosts costs(store, count);
+  status.retained_bytes = std::min(costs.total(), costs.of_oldest().bytes);
+  status.cleanup_bytes = costs.total() - status.retained_bytes;
+  for (const std::string& warning : costs.warnings()) {
     status.detail += fmt::format("{}WARNING: {}", status.detail.empty() ? "" : "; ", warning);
   }
   const TxnId newest = store.order().published()->horizon();
-  for (txn::HorizonHolder& holder : store.horizon_holders(count)) {
+  for (txn::HorizonHolder& holder : costs.holders()) {
     if (holder.xmin >= newest && holder.owner.starts_with("replica ")) {
       continue;  // Every replica has a lease. This one keeps no more than a new snapshot would.
     }

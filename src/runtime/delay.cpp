@@ -16,6 +16,7 @@ constexpr std::array<WaitEvent, raw(Delay::kQueueRoom) + 1> kDelayEvents{{
     {"IPC", "ReplicaReplay"},
     {"IPC", "LogLength"},
     {"IO", "WALInitWrite"},
+    {"IPC", "Cleanup"},
     {"IPC", "QueueMerge"},
 }};
 

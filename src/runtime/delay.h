@@ -17,6 +17,7 @@ enum class Delay {
   kVotersReplay,      // The voters are.
   kLogLength,         // Much log has not reached a checkpoint.
   kLogFile,           // A schema change waits for the log's next file.
+  kCleanup,           // Rows are deleted faster than cleanup removes them.
   kQueueRoom,         // The changes that wait beside pages have nearly filled their memory.
 };
 

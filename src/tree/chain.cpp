@@ -84,6 +84,7 @@ void extend_chain(const VersionStore& versions, const Replacement& change, Write
   if (stamp.deleted()) {
     version.deleted_bytes =
         NodeView::entry_bytes(version.key.size(), payload_bytes(change.new_value.size()));
+    context.deleted_bytes += version.deleted_bytes;
   }
   stamp.depth = (replaced.depth + 1) % Anchor::kSpacing;
 

@@ -24,6 +24,7 @@ struct WriteContext {
   // How many versions that writer has put on the placed shelf.
   TxnId placer{};
   unsigned placed = 0;
+  std::uint64_t deleted_bytes = 0;  // The sum of the versions', until the writer resets it.
   std::string delta, version, change, record;
 };
 

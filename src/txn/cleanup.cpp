@@ -3,14 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/schedule_point.h"
 #include "tree/latched_entry.h"
 #include "tree/structure.h"
 #include "txn/graveyard.h"
 #include "txn/orphans.h"
-#include "txn/retention.h"
 
 namespace baton::txn {
 namespace {
@@ -20,43 +18,31 @@ constexpr std::size_t kBatchesInMemory = 64;
 constexpr int kFetchesPerStep = 16;
 constexpr tree::VersionPageNumber kReadAheadPages = 64;
 
-// Every snapshot taken while a writer was open has that writer as its xmin, however new it is. So
-// once the writer has been ended, they get time to finish before they too count as old.
-constexpr Duration kGraceAfterEndingWriter = std::chrono::seconds(5);
-
-// The limit may end a snapshot that keeps this share less than it, because versions go by the page.
-constexpr std::uint64_t kSpansInRetention = 16;
-constexpr std::uint64_t kLeastSpanBytes = 1 << 20;
-constexpr std::uint64_t kMostSpanBytes = 2ULL << 30;
-
-std::uint64_t longest_span(const Core& core) {
-  return std::clamp(version_limit(core) / kSpansInRetention, kLeastSpanBytes, kMostSpanBytes);
-}
-
 }  // namespace
 
-Cleanup::Cleanup(Core& core)
-    : core_(core), cleaned_(core.forest.versions.begin()), gathered_(cleaned_) {
-  core.forest.versions.open_lanes(longest_span(core), core.options.storage.memory_bytes);
-}
+Cleanup::Cleanup(Core& core, FloorKeeper& keeper)
+    : core_(core), keeper_(keeper), cleaned_(core.forest.versions.begin()), gathered_(cleaned_) {}
 
 bool Cleanup::step() {
-  core_.kept.expire();
-  raise_floor();
-  const TxnId floor = core_.order.logged_floor();
+  const TxnId floor = keeper_.raise();
   stranded_ = core_.order.published()->stranded;
   schedule_point("cleanup.floor_logged");
 
   const bool more_pages = is_purging_ || gather_tombstones(floor);
+  if (!is_purging_) {
+    core_.cleanup_brake.set_behind(more_pages);
+  }
   is_purging_ = is_purging_ || !more_pages || has_gathered_enough();
   for (int fetch = 0; is_purging_ && fetch < kFetchesPerStep && !tombstones_.empty(); ++fetch) {
     tombstones_.visit_some(core_.forest, [&](TreeId tree, auto items) {
       std::size_t covered = 1;
       unless_damaged([&] { covered = purge_leaf(tree, items, floor); });
+      note_removed(covered);
       return covered;
     });
   }
   if (tombstones_.empty()) {
+    note_removed(keys_left_);
     cleaned_ = gathered_;
     is_purging_ = false;
   }
@@ -64,13 +50,15 @@ bool Cleanup::step() {
   unless_damaged(
       [&] { more_trees = free_dead_trees(core_.forest, floor, stranded_, kPagesFreedInStep); });
   drop_cleaned_pages();
-  if (more_pages || !tombstones_.empty()) {
-    return true;
-  }
-  core_.forest.versions.set_longest_span(longest_span(core_));
-  warn_of_limits();
-  enforce_retention_limit();
-  return more_trees;
+  return more_pages || !tombstones_.empty() || more_trees;
+}
+
+// Each key stands for an equal part of what was deleted, with the entries that were not chosen.
+void Cleanup::note_removed(std::size_t keys) {
+  const std::uint64_t bytes = keys < keys_left_ ? bytes_left_ / keys_left_ * keys : bytes_left_;
+  keys_left_ -= keys;
+  bytes_left_ -= bytes;
+  core_.cleanup_brake.note_removed(bytes);
 }
 
 bool Cleanup::has_gathered_enough() const {
@@ -83,7 +71,7 @@ bool Cleanup::gather_tombstones(TxnId floor) {
   const tree::VersionPageNumber limit = gathered_ + kPagesPerStep;
   const tree::VersionPageNumber end = std::min(versions.close_pages(floor), limit);
   for (tree::VersionPageNumber asked = gathered_; gathered_ < end; ++gathered_) {
-    const tree::VersionPageSummary summary = summary_of(gathered_);
+    const tree::VersionPageSummary summary = keeper_.summary_of(gathered_);
     if (summary.newest_writer >= floor) {
       break;
     }
@@ -115,26 +103,15 @@ void Cleanup::unless_damaged(const std::function<void()>& work) {
   }
 }
 
-// A damaged page must last as long as any snapshot could ask for it, to give that one its error.
-tree::VersionPageSummary Cleanup::summary_of(tree::VersionPageNumber page) {
-  damaged_.erase(damaged_.begin(), damaged_.lower_bound(cleaned_));
-  std::optional<tree::VersionPageSummary> summary;
-  if (!damaged_.contains(page)) {
-    unless_damaged([&] { summary = core_.forest.versions.summary(page); });
-  }
-  if (summary) {
-    return *summary;
-  }
-  return {.newest_writer = damaged_.try_emplace(page, core_.order.last_id()).first->second};
-}
-
 void Cleanup::gather_from(tree::VersionPageNumber page) {
   schedule_point("cleanup.before_page");
   const tree::VersionPage versions = core_.forest.versions.read_page(page);
   for (const tree::VersionPage::Item& item : versions.items) {
-    if (const auto version = tree::Version::decode(item.bytes);
-        version.may_leave_tombstone && sampler_.chooses(version)) {
+    const auto version = tree::Version::decode(item.bytes);
+    bytes_left_ += version.deleted_bytes;
+    if (version.may_leave_tombstone && sampler_.chooses(version)) {
       tombstones_.add(version.tree, version.key);
+      ++keys_left_;
     }
   }
 }
@@ -155,79 +132,6 @@ std::size_t Cleanup::purge_leaf(TreeId tree, std::span<const KeyBatch::Item> ite
   return covered;
 }
 
-void Cleanup::raise_floor() {
-  const TxnId floor = core_.pins.raise_floor();
-  if (floor > core_.order.logged_floor()) {
-    core_.order.append_floor({floor});
-  }
-}
-
-// The least floor under which what is kept fits the limit, or zero if it fits already.
-TxnId Cleanup::floor_for_limit() {
-  const tree::VersionStore& versions = core_.forest.versions;
-  const std::uint64_t limit = version_limit(core_);
-  TxnId needed{};
-  tree::VersionPageNumber page = cleaned_;
-  for (; page < cleaned_ + kPagesPerStep && versions.bytes_kept_from(page) > limit; ++page) {
-    needed = std::max(needed, successor(summary_of(page).newest_writer));
-  }
-  if (needed != TxnId{}) {
-    return needed;
-  }
-  // A drop takes no new space, so the largest is not counted: no one drop ends a snapshot.
-  const std::map<TxnId, std::uint64_t> dropped = list_dropped_bytes(core_.forest);
-  std::uint64_t kept = versions.bytes_kept_from(page);
-  std::uint64_t largest = 0;
-  for (const auto& [writer, bytes] : dropped | std::views::reverse) {
-    kept += std::min(bytes, largest);
-    largest = std::max(bytes, largest);
-    if (kept > limit) {
-      return successor(writer);
-    }
-  }
-  return {};
-}
-
-void Cleanup::warn_of_limits() {
-  if (Clock::now() < next_warning_) {
-    return;
-  }
-  const std::vector<std::string> warnings = retention_warnings(core_);
-  for (const std::string& warning : warnings) {
-    spdlog::warn("{}", warning);
-  }
-  next_warning_ = after(std::chrono::seconds(warnings.empty() ? 1 : 60));
-}
-
-// Ends just the snapshots that keep what is beyond the limit.
-void Cleanup::enforce_retention_limit() {
-  const TxnId needed = floor_for_limit();
-  if (needed == TxnId{}) {
-    return;
-  }
-  const TxnId oldest_writer = core_.order.published()->horizon();
-  if (oldest_writer < needed) {
-    core_.participants.interrupt_writer(
-        oldest_writer,
-        SqlError(sqlstate::kSerializationFailure, "terminating connection: transaction too old")
-            .with_detail("The old row versions that it kept reached the retention limit.")
-            .with_hint("Commit sooner or in smaller parts, or raise the limit.")
-            .fatal());
-    grace_ends_ = after(kGraceAfterEndingWriter);
-  } else if (Clock::now() < grace_ends_) {
-    return;
-  }
-  const TxnId floor = std::min(needed, oldest_writer);
-  if (floor > core_.order.logged_floor()) {
-    spdlog::warn(
-        "old row versions have reached the retention limit of {} MB, so snapshots from before "
-        "transaction {} are ended",
-        version_limit(core_) >> 20, raw(floor));
-    core_.pins.force_floor(floor, Revocation::kRetentionLimit);
-    core_.order.append_floor({floor, true});
-  }
-}
-
 void Cleanup::drop_cleaned_pages() {
   tree::VersionStore& versions = core_.forest.versions;
   if (pending_drop_ && core_.log.saved() >= pending_drop_->record) {
@@ -236,7 +140,7 @@ void Cleanup::drop_cleaned_pages() {
   }
   const tree::VersionPageNumber wanted =
       std::max(core_.orphans->stranded().first_wanted_page(), versions.begin());
-  const bool keeps = wanted < cleaned_ && versions.bytes_kept_from(wanted) <= version_limit(core_);
+  const bool keeps = wanted < cleaned_ && versions.bytes_kept_from(wanted) <= keeper_.limit();
   if (const auto end = keeps ? wanted : cleaned_; !pending_drop_ && end > versions.begin()) {
     pending_drop_ = {
         end, core_.log.append(log::RecordType::kVersionsDropped, encode_versions_dropped(end))};

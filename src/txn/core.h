@@ -8,8 +8,10 @@
 #include "tree/forest.h"
 #include "txn/bulk_locks.h"
 #include "txn/change_log.h"
+#include "txn/cleanup_brake.h"
 #include "txn/commit_order.h"
 #include "txn/kept_snapshots.h"
+#include "txn/oldest_need.h"
 #include "txn/outcomes.h"
 #include "txn/participants.h"
 #include "txn/pins.h"
@@ -56,6 +58,9 @@ struct Core {
   std::atomic<TxnId> marks_vouched_from{TxnId{UINT64_MAX}};  // At the latest. See outcomes.h.
   std::atomic<bool> chores_paused = false;
   std::atomic<int> holds_on_writers = 0;  // See write_room.h.
+  OldestNeed oldest_need;
+  CleanupBrake cleanup_brake{options.storage.memory_bytes / 8};
+  std::atomic<std::uint64_t> replicas_room_for_chores = UINT64_MAX;  // See retention.h.
   LoggedShapes logged_shapes{log};
   Slots slots;
   KeptSnapshots kept;

@@ -1,7 +1,6 @@
 #include "txn/graveyard.h"
 
-#include <vector>
-
+#include "base/schedule_point.h"
 #include "log/file_format.h"
 #include "tree/descent.h"
 #include "tree/latched_entry.h"
@@ -15,12 +14,13 @@ namespace {
 
 using tree::LatchedEntry;
 
+// It points into a copy of its leaf, which lasts for the visit.
 struct Grave {
-  std::string key;
+  std::string_view key;
   TreeId tree;
   std::uint64_t bytes;
   // If the tree is kCounterTree, only this key of it goes, or if it is empty the writer's debts.
-  std::string counter;
+  std::string_view counter;
 };
 
 TxnId writer_of(const Grave& grave) {
@@ -29,23 +29,26 @@ TxnId writer_of(const Grave& grave) {
 
 enum class Graves : bool { kLive, kAll };
 
-std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor, Graves which = Graves::kLive) {
+// `visit` may remove its grave, and returns whether to go on. Returns whether it always did.
+bool visit_graves_below(tree::Forest& forest, TxnId floor, Graves which,
+                        absl::FunctionRef<bool(const Grave&)> visit) {
   const std::string end = grave_key(floor, 0);
   const auto copy = std::make_unique<tree::PageBuffer>();
   const tree::NodeView leaf(copy->bytes);
-  std::vector<Grave> graves;
   for (std::string from; from < end && tree::copy_leaf(forest, kGraveyardTree, {from}, *copy);
        from = leaf.fences().upper.value_or(end)) {
     for (int slot = leaf.lower_bound(from); slot < leaf.count() && leaf.key(slot) < end; ++slot) {
       const std::string_view payload = leaf.payload(slot);
       if (which == Graves::kAll || !tree::Stamp::of(payload).deleted()) {
         ByteReader value(tree::value_of(payload));
-        graves.push_back({std::string(leaf.key(slot)), value.fixed<TreeId>(),
-                          value.fixed<std::uint64_t>(), std::string(value.rest())});
+        if (!visit({leaf.key(slot), value.fixed<TreeId>(), value.fixed<std::uint64_t>(),
+                    value.rest()})) {
+          return false;
+        }
       }
     }
   }
-  return graves;
+  return true;
 }
 
 }  // namespace
@@ -97,37 +100,32 @@ void copy_version(tree::Forest& forest, TxnId writer, tree::VersionAddress addre
   debts.add_version(address, bytes);
 }
 
-std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest) {
-  std::map<TxnId, std::uint64_t> dropped;
-  std::vector<Grave> graves;
-  log::is_undamaged([&] { graves = graves_below(forest, TxnId{UINT64_MAX}); });
-  for (const Grave& grave : graves) {
-    dropped[writer_of(grave)] += grave.bytes;
-  }
-  return dropped;
-}
-
-std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin) {
-  std::uint64_t kept = 0;
-  for (const auto& [writer, bytes] : list_dropped_bytes(forest)) {
-    kept += writer >= xmin ? bytes : 0;
-  }
-  return kept;
+void for_each_drop(tree::Forest& forest, absl::FunctionRef<void(TxnId, std::uint64_t)> visit) {
+  schedule_point("graveyard.before_listing");
+  log::is_undamaged([&] {
+    visit_graves_below(forest, TxnId{UINT64_MAX}, Graves::kLive, [&](const Grave& grave) {
+      if (grave.bytes != 0) {
+        visit(writer_of(grave), grave.bytes);
+      }
+      return true;
+    });
+  });
 }
 
 std::set<TreeId> trees_with_graves(tree::Forest& forest) {
   std::set<TreeId> trees;
-  for (const Grave& grave : graves_below(forest, TxnId{UINT64_MAX}, Graves::kAll)) {
+  visit_graves_below(forest, TxnId{UINT64_MAX}, Graves::kAll, [&](const Grave& grave) {
     trees.insert(grave.tree);
-  }
+    return true;
+  });
   return trees;
 }
 
 bool free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded,
                      std::int64_t most_pages) {
-  for (const Grave& grave : graves_below(forest, floor)) {
+  return !visit_graves_below(forest, floor, Graves::kLive, [&](const Grave& grave) {
     if (std::ranges::count(stranded, writer_of(grave)) != 0) {
-      continue;
+      return true;
     }
     if (grave.tree == kCounterTree) {
       const auto bury = [&] {
@@ -137,10 +135,10 @@ bool free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> s
       if (log::is_undamaged(bury)) {
         remove_entry(forest, kGraveyardTree, grave.key);
       }
-      continue;
+      return true;
     }
     if (!tree::free_below_root(forest, grave.tree, most_pages)) {
-      return true;
+      return false;
     }
     tree::with_maps(forest, [&] {
       tree::PageChange change(forest);
@@ -151,8 +149,8 @@ bool free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> s
       change.commit();
     });
     tree::merge_if_thin(forest, kGraveyardTree, grave.key);
-  }
-  return false;
+    return true;
+  });
 }
 
 }  // namespace baton::txn

@@ -5,8 +5,9 @@
 // it, so a rollback brings the entry back. Counters come and go in the same way.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
-#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -40,10 +41,9 @@ std::set<TreeId> trees_with_graves(tree::Forest& forest);
 bool free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded,
                      std::int64_t most_pages);
 
-// The trees that wait to be freed, as the bytes that each transaction dropped. None if the list
-// is damaged.
-std::map<TxnId, std::uint64_t> list_dropped_bytes(tree::Forest& forest);
-// Of those, what a snapshot with this xmin keeps.
-std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin);
+// Visits the trees that wait to be freed, in the order of the transactions that dropped them. It
+// stops at a damaged page of the list.
+void for_each_drop(tree::Forest& forest,
+                   absl::FunctionRef<void(TxnId writer, std::uint64_t bytes)> visit);
 
 }  // namespace baton::txn

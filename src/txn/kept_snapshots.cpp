@@ -9,6 +9,7 @@
 #include "txn/commit_time.h"
 #include "txn/core.h"
 #include "txn/forwarded_error.h"
+#include "txn/snapshot_costs.h"
 #include "txn/token.h"
 
 namespace baton::txn {
@@ -346,11 +347,11 @@ void KeptSnapshots::set_forwarder(Forwarder forwarder) {
 
 std::vector<KeptStatus> list_kept(Store& store, Store::Count count) {
   std::vector<KeptStatus> listed;
+  const SnapshotCosts costs(store, count);
   for (KeptSnapshot& kept : store.kept().table().list()) {
     const KeptSnapshots::State state = store.kept().state_of(kept);
-    const std::uint64_t bytes = state == KeptSnapshots::State::kLost
-                                    ? 0
-                                    : store.bytes_retained_for(kept.snapshot.horizon(), count);
+    const std::uint64_t bytes =
+        state == KeptSnapshots::State::kLost ? 0 : costs.of(kept.snapshot.horizon()).bytes;
     listed.push_back({std::move(kept), state, bytes});
   }
   return listed;

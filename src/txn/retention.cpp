@@ -1,11 +1,11 @@
 #include "txn/retention.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
+#include <optional>
 
 #include "io/devices.h"
 #include "txn/core.h"
+#include "txn/snapshot_costs.h"
 #include "txn/write_room.h"
 
 namespace baton::txn {
@@ -15,50 +15,70 @@ constexpr std::uint64_t kReservesInDisk = 20;
 constexpr std::uint64_t kLeastReserve = 256 << 20;
 constexpr std::uint64_t kMostReserve = 16ULL << 30;
 
+// A peer's report is old by the time that it is acted on, so it is taken to have that much less.
+constexpr std::uint64_t kLateSharesInReserve = 4;
+
 // Every node keeps all of the log, and the pages of its own shards.
 enum class Kept : bool { kLog, kPages };
+
+std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
 
 std::uint64_t reserve_of(std::uint64_t capacity) {
   return std::clamp<std::uint64_t>(capacity / kReservesInDisk, kLeastReserve, kMostReserve);
 }
 
-// Visits each disk that must hold it, with how many shards' worth.
-void for_each_disk(
-    const Core& core, Kept what,
-    absl::FunctionRef<void(std::uint64_t capacity, std::uint64_t available, unsigned shards)> fit) {
-  const pages::Room& room = core.forest.pool.room();
-  bool has_any = false;
-  for (const auto& [disk, shards] : room.peers_to_fit()) {
+struct Disk {
+  std::uint64_t capacity;
+  std::uint64_t available;
+  unsigned shards = pages::kShards;  // How many shards' worth it must hold.
+  bool is_peers = false;
+};
+
+std::optional<Disk> own_disk(const Core& core, Kept what) {
+  if (what == Kept::kPages && core.options.storage.keeping == pages::Keeping::kNothing) {
+    return std::nullopt;
+  }
+  const auto devices = io::devices_of(core.options.storage.dir);
+  const auto own = io::space_at(what == Kept::kLog ? devices.back() : devices.front());
+  if (!own) {
+    return std::nullopt;
+  }
+  return Disk{own->capacity, less(own->available, core.forest.pool.room().promised())};
+}
+
+// Those that must hold it, and whose room is known. No other disk stands in for the rest.
+std::vector<Disk> disks_for(const Core& core, Kept what) {
+  std::vector<Disk> disks;
+  for (const auto& [disk, shards] : core.forest.pool.room().peers_to_fit()) {
     if (const unsigned share = what == Kept::kLog ? pages::kShards : count(shards); share > 0) {
       const auto [capacity, available] = what == Kept::kLog ? disk.log_device : disk.data_device;
-      capacity != 0 ? fit(capacity, available, share) : fit(disk.capacity, disk.available, share);
-      has_any = true;
+      disks.push_back(capacity != 0 ? Disk{capacity, available, share, true}
+                                    : Disk{disk.capacity, disk.available, share, true});
     }
   }
-  // Without word from any page server, this disk stands in for theirs.
-  if (what == Kept::kLog || core.options.storage.keeping != pages::Keeping::kNothing || !has_any) {
-    const auto devices = io::devices_of(core.options.storage.dir);
-    const auto& device = what == Kept::kLog ? devices.back() : devices.front();
-    if (const auto own = io::space_at(device)) {
-      fit(own->capacity, own->available - std::min(own->available, room.promised()),
-          pages::kShards);
-    }
+  if (const std::optional<Disk> own = own_disk(core, what)) {
+    disks.push_back(*own);
   }
+  return disks;
 }
 
 std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::uint64_t kept) {
   std::uint64_t least = configured;
-  for_each_disk(core, what, [&](std::uint64_t capacity, std::uint64_t available, unsigned shards) {
+  for (const auto& [capacity, available, shards, is_peers] : disks_for(core, what)) {
+    const std::uint64_t share = kept / pages::kShards * shards;
+    const std::filesystem::space_info space{capacity, available, available};
+    const std::uint64_t late = is_peers ? reserve_of(capacity) / kLateSharesInReserve : 0;
     const std::uint64_t most =
-        disk_limit({capacity, available, available}, kept / pages::kShards * shards);
+        what == Kept::kLog ? disk_limit(space, share) : disk_limit_for_pages(space, share, late);
     least = std::min(least, most / shards * pages::kShards);
-  });
+  }
   return least;
 }
 
-std::uint64_t versions_kept(const Core& core) {
-  const tree::VersionStore& versions = core.forest.versions;
-  return versions.bytes_kept_from(versions.begin());
+std::uint64_t spare_for_chores(const Disk& disk) {
+  return less(disk.available, reserve_of(disk.capacity) + kLeastReserve);
 }
 
 std::uint64_t log_kept(const Core& core, const Slot& slot) {
@@ -68,14 +88,18 @@ std::uint64_t log_kept(const Core& core, const Slot& slot) {
 }  // namespace
 
 std::uint64_t disk_limit(const std::filesystem::space_info& disk, std::uint64_t kept) {
-  const std::uint64_t reserve = reserve_of(disk.capacity);
   // What is kept elsewhere takes nothing from this disk.
-  const std::uint64_t room = std::min<std::uint64_t>(kept + disk.available, disk.capacity);
-  return std::max(room, 2 * reserve) - reserve;
+  return disk_limit_for_pages(disk, std::min(kept, less(disk.capacity, disk.available)), 0);
 }
 
-std::uint64_t version_limit(const Core& core) {
-  return limit(core, core.options.retention_bytes, Kept::kPages, versions_kept(core));
+std::uint64_t disk_limit_for_pages(const std::filesystem::space_info& disk, std::uint64_t kept,
+                                   std::uint64_t margin) {
+  const std::uint64_t reserve = reserve_of(disk.capacity);
+  return std::max(less(kept + disk.available, reserve + margin), reserve);
+}
+
+std::uint64_t version_limit(const Core& core, std::uint64_t held) {
+  return limit(core, core.options.retention_bytes, Kept::kPages, held);
 }
 
 std::uint64_t log_limit(const Core& core, std::uint64_t kept) {
@@ -88,21 +112,39 @@ std::int64_t room_left(const Core& core, const Slot& slot) {
                                    kept);
 }
 
+std::uint64_t own_room_for_chores(const Store& store) {
+  const pages::RoomReport room = store.core().forest.pool.room().report();
+  if (room.capacity == 0 || store.options().storage.keeping == pages::Keeping::kNothing) {
+    return UINT64_MAX;
+  }
+  const auto [capacity, available] = room.data_device;
+  return spare_for_chores(capacity != 0 ? Disk{capacity, available}
+                                        : Disk{room.capacity, room.available});
+}
+
+void note_replicas_room(const Store& store, std::uint64_t least) {
+  store.core().replicas_room_for_chores = least;
+}
+
 std::uint64_t room_for_chores(Core& core) {
   constexpr std::uint64_t kMostKeptLog = 8ULL << 30;  // Half of what has writes refused.
-  std::uint64_t least = UINT64_MAX;
+  std::uint64_t least = core.replicas_room_for_chores;
   for (const Kept what : {Kept::kLog, Kept::kPages}) {
-    for_each_disk(core, what, [&](std::uint64_t capacity, std::uint64_t available, unsigned) {
-      least =
-          std::min(least, available - std::min(available, reserve_of(capacity) + kLeastReserve));
-    });
+    const std::vector<Disk> disks = disks_for(core, what);
+    if (disks.empty() && core.options.storage.keeping == pages::Keeping::kNothing) {
+      return 0;  // No page server has reported.
+    }
+    for (const Disk& disk : disks) {
+      least = std::min(least, spare_for_chores(disk));
+    }
   }
-  const bool keeps_much = raw(core.log.appended()) > raw(core.log.oldest()) + kMostKeptLog ||
-                          !retention_warnings(core).empty();
+  const bool keeps_much =
+      raw(core.log.appended()) > raw(core.log.oldest()) + kMostKeptLog ||
+      !retention_warnings(core, SnapshotCosts(core, Store::Count::kFromPages)).empty();
   return keeps_much || refuses_writes(core) ? 0 : least;
 }
 
-std::vector<std::string> retention_warnings(Core& core) {
+std::vector<std::string> retention_warnings(Core& core, const SnapshotCosts& costs) {
   std::vector<std::string> warnings;
   const auto check = [&](const std::string& what, std::uint64_t kept, std::uint64_t most,
                          std::string_view outcome) {
@@ -111,7 +153,9 @@ std::vector<std::string> retention_warnings(Core& core) {
           fmt::format("{} {} MB, and at {} MB {}", what, kept >> 20, most >> 20, outcome));
     }
   };
-  check("old row versions take", versions_kept(core), version_limit(core),
+  const SnapshotCosts::Cost oldest = costs.of_oldest();
+  check("old row versions take", oldest.counted(),
+        version_limit(core, less(costs.total(), oldest.largest_drop)),
         "the oldest snapshot will be ended");
   for (const Slot& slot : core.slots.table().list()) {
     if (const std::uint64_t kept = log_kept(core, slot); !slot.lost) {

@@ -18,10 +18,12 @@
 #include "tree/write_record.h"
 #include "txn/cleanup.h"
 #include "txn/core.h"
+#include "txn/floor_keeper.h"
 #include "txn/graveyard.h"
 #include "txn/orphans.h"
 #include "txn/replay.h"
 #include "txn/retention.h"
+#include "txn/snapshot_costs.h"
 #include "txn/token.h"
 #include "txn/write_room.h"
 
@@ -151,7 +153,8 @@ void Store::promote(std::chrono::milliseconds least_lost) {
     }
     orphans_ = std::make_unique<Orphans>(*core_, state);
     core_->orphans = orphans_.get();
-    cleanup_ = std::make_unique<Cleanup>(*core_);
+    floor_keeper_ = std::make_unique<FloorKeeper>(*core_);
+    cleanup_ = std::make_unique<Cleanup>(*core_, *floor_keeper_);
     if (admits(log().version(), NewForm::kKeptSnapshots)) {
       core_->past.emplace(*core_, state.snapshot, Lsn{replay_->position().value()});
     }
@@ -177,6 +180,11 @@ void Store::promote(std::chrono::milliseconds least_lost) {
     });
   }
   if (core_->options.background_cleanup) {
+    retention_thread_ = std::jthread([this](const std::stop_token& stop) {
+      repeat_until_stopped("retention", stop, [&] {
+        return core_->chores_paused ? kIdleInterval : floor_keeper_->step();
+      });
+    });
     cleanup_thread_ = std::jthread([this](const std::stop_token& stop) {
       repeat_until_stopped("cleanup", stop, [&] {
         const std::scoped_lock lock(cleanup_mutex_);
@@ -232,6 +240,7 @@ void Store::clean_up() {
     const std::scoped_lock lock(cleanup_mutex_);
     while (cleanup_->step()) {
     }
+    floor_keeper_->step();
   }
 }
 
@@ -312,35 +321,12 @@ void Store::set_pin_confirmer(std::function<bool(TxnId)> confirm) {
 
 void Store::set_read_lease(Deadline until) { core_->read_lease.set(until); }
 
-std::vector<HorizonHolder> Store::horizon_holders(Count count) {
-  std::vector<PinRegistry::Holder> holders = core_->pins.holders();
-  core_->participants.list_holders(holders);
-  std::ranges::sort(holders, {}, [](const auto& of) { return std::pair(of.xmin, of.since); });
-  std::vector<HorizonHolder> listed;
-  const Deadline now = Clock::now();
-  for (PinRegistry::Holder& holder : holders) {
-    const bool as_before = !listed.empty() && listed.back().xmin == holder.xmin;
-    const std::uint64_t bytes =
-        as_before ? listed.back().retained_bytes : bytes_retained_for(holder.xmin, count);
-    listed.push_back({std::move(holder.owner), holder.xmin, now - holder.since, bytes});
-  }
-  return listed;
-}
-
-std::uint64_t Store::bytes_retained_for(TxnId xmin, Count count) const {
-  using Source = tree::VersionStore::Source;
-  const tree::VersionStore& versions = core_->forest.versions;
-  if (count == Count::kRough) {
-    return versions.bytes_kept_from(versions.first_page_since(xmin, Source::kMemory));
-  }
-  return dropped_bytes_kept(core_->forest, xmin) +
-         versions.bytes_kept_from(versions.first_page_since(xmin, Source::kAnywhere));
+std::vector<HorizonHolder> Store::horizon_holders(Count count) const {
+  return SnapshotCosts(*this, count).holders();
 }
 
 std::uint64_t Store::retained_bytes(Count count) const {
-  const tree::VersionStore& versions = core_->forest.versions;
-  return (count == Count::kRough ? 0 : dropped_bytes_kept(core_->forest, {})) +
-         versions.bytes_kept_from(versions.begin());
+  return SnapshotCosts(*this, count).total();
 }
 
 std::uint64_t Store::stored_bytes() const {
@@ -363,7 +349,6 @@ CommitOrder& Store::order() { return core_->order; }
 ReadLease& Store::read_lease() { return core_->read_lease; }
 std::vector<PinRegistry::Holder> Store::snapshot_holders() { return core_->pins.holders(); }
 bool Store::refuses_writes() { return txn::refuses_writes(*core_); }
-std::vector<std::string> Store::retention_warnings() { return txn::retention_warnings(*core_); }
 std::uint64_t Store::log_limit(std::uint64_t kept) const { return txn::log_limit(*core_, kept); }
 
 std::vector<PinRegistry::Holder> Store::open_writers() {
@@ -387,6 +372,7 @@ std::map<std::string_view, std::uint64_t> Store::counters() const {
                    {"moved_fences", forest.moved_fences},
                    {"imports_during_floor_raise", pins.imports_during_raise},
                    {"imports_below_floor", pins.imports_below_floor},
+                   {"cleanup_delay_microseconds", core_->cleanup_brake.delay_microseconds()},
                    {"snapshots_revoked", pins.revocations}});
   return counters;
 }

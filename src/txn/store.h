@@ -61,6 +61,7 @@ struct KeyInTree {
 struct Core;
 class ReadLease;
 class Cleanup;
+class FloorKeeper;
 class KeptSnapshots;
 class Orphans;
 class Replay;
@@ -127,10 +128,9 @@ class Store {
   // and may give a holder all that is retained.
   enum class Count : bool { kRough, kFromPages };
   // Oldest first.
-  std::vector<HorizonHolder> horizon_holders(Count count = Count::kFromPages);
+  std::vector<HorizonHolder> horizon_holders(Count count = Count::kFromPages) const;
+  // With what only waits for cleanup. For more, see snapshot_costs.h.
   std::uint64_t retained_bytes(Count count = Count::kFromPages) const;
-  // The part that a snapshot at `xmin` keeps. What lies under the floor only waits for cleanup.
-  std::uint64_t bytes_retained_for(TxnId xmin, Count count) const;
   // The pages of all trees and of the version store, before compression.
   std::uint64_t stored_bytes() const;
   // Events on this node since the store opened, by name.
@@ -173,8 +173,6 @@ class Store {
   std::vector<PinRegistry::Holder> open_writers();
   // Whether writes get 53100 or 53400 now, for lack of room.
   bool refuses_writes();
-  // What is close to a limit of retention, in words.
-  std::vector<std::string> retention_warnings();
   // The most log that a slot may keep, where `kept` bytes are kept now.
   std::uint64_t log_limit(std::uint64_t kept) const;
 
@@ -192,11 +190,13 @@ class Store {
   FreshReads fresh_reads_{*this};
   std::unique_ptr<Replay> replay_;
   std::unique_ptr<Orphans> orphans_;
+  std::unique_ptr<FloorKeeper> floor_keeper_;
   runtime::Mutex cleanup_mutex_;
   std::unique_ptr<Cleanup> cleanup_ GUARDED_BY_LOCK(cleanup_mutex_);
   std::jthread rollback_thread_;
   std::jthread stranded_thread_;
   std::jthread history_thread_;
+  std::jthread retention_thread_;
   std::jthread cleanup_thread_;
 };
 

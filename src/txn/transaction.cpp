@@ -540,6 +540,7 @@ void Transaction::finish() {
     end_validation();
   }
   written_.clear();
+  writes_.deleted_bytes = 0;
   statements_ = 0;
   snapshot_pin_.reset();
   exported_pins_.clear();
@@ -571,7 +572,10 @@ void Transaction::rollback() {
 }
 
 Lsn Transaction::commit() {
+  // Other sessions may be waiting for the caller to publish a new shape.
+  const std::uint64_t deleted_bytes = changed_schema_ ? 0 : writes_.deleted_bytes;
   const Lsn position = commit_logged();
+  core_.cleanup_brake.pay_for(deleted_bytes);
   if (private_) [[unlikely]] {
     private_->commit();
   }

@@ -4,6 +4,7 @@
 
 #include "txn/core.h"
 #include "txn/harness.h"
+#include "txn/snapshot_costs.h"
 
 namespace baton::txn {
 namespace {
@@ -476,7 +477,7 @@ TEST_F(OldSnapshotTest, WhatOnlyWaitsForCleanupIsNotPutDownToASnapshot) {
   fill(0, 3000, 400);
   primary().clean_up();
   const auto kept_for_snapshots = [&] {
-    return primary().bytes_retained_for(primary().floor(), Store::Count::kRough);
+    return SnapshotCosts(primary(), Store::Count::kRough).of_oldest().bytes;
   };
   Client old(primary(), tree_, Isolation::kRepeatableRead);
   old.rows();

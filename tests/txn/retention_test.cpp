@@ -2,9 +2,18 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
+#include "txn/core.h"
+#include "txn/harness.h"
+#include "txn/snapshot_costs.h"
+
 namespace baton::txn {
 namespace {
 
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMb = 1ULL << 20;
 constexpr std::uint64_t kGb = 1ULL << 30;
 
 std::uint64_t limit_in_gb(std::uint64_t capacity, std::uint64_t free, std::uint64_t kept) {
@@ -24,6 +33,173 @@ TEST(Retention, OtherGrowthLowersItButNotBelowTheReserve) {
 
 TEST(Retention, WhatIsKeptElsewhereIsBoundedByThisDisksSize) {
   EXPECT_EQ(limit_in_gb(100, 90, 500), 95);
+}
+
+class RetentionTest : public StoreTest {
+ protected:
+  void SetUp() override {
+    options_.retention_bytes = UINT64_MAX;
+    start();
+    fill(0, 10);
+  }
+
+  void rewrite(std::uint64_t bytes) {
+    for (std::uint64_t done = 0; done < bytes; done += 100'000) {
+      Client writer(primary(), tree_);
+      for (int time = 0; time < 100; ++time) {
+        writer.set(key_of(1), std::string(1000, static_cast<char>('a' + time % 26)));
+      }
+      writer.commit();
+    }
+  }
+  TreeId make_tree(std::uint64_t bytes) {
+    Client builder(primary(), tree_);
+    const std::string value(1000, 'v');
+    std::string key;
+    std::uint64_t count = 0;
+    const TreeId tree = builder.build_tree([&]() -> std::optional<Entry> {
+      key = key_of(count);
+      return ++count * value.size() > bytes ? std::nullopt : std::optional(Entry{key, value});
+    });
+    builder.commit();
+    return tree;
+  }
+  void drop(TreeId tree) {
+    Client dropper(primary(), tree_);
+    dropper.drop_tree(tree);
+    dropper.commit();
+  }
+  Client& hold_snapshot() {
+    Client& reader = readers_.emplace_back(primary(), tree_, Isolation::kRepeatableRead);
+    reader.rows();
+    return reader;
+  }
+  static bool lasts(Client& reader) {
+    return state_of([&] { reader.rows(); }) != "40001";
+  }
+  void report_peer(std::uint64_t available) {
+    primary().storage().room().set_peers(
+        pages::Room::Peers::kVoters,
+        {{{.capacity = 900 * kMb, .available = available, .log_limit = Lsn{UINT64_MAX / 2}}}});
+  }
+
+  std::list<Client> readers_;
+};
+
+TEST_F(RetentionTest, DropsDoNotEndAYoungSnapshotWithTheOldest) {
+  options_.retention_bytes = 8 * kMb;
+  restart_primary();
+  const std::array trees{make_tree(kMb), make_tree(kMb)};
+  Client& old = hold_snapshot();
+  rewrite(6 * kMb);
+  Client& young = hold_snapshot();
+  drop(trees[0]);
+  drop(trees[1]);
+  primary().clean_up();
+  ASSERT_TRUE(lasts(old));
+  for (int round = 0; round < 30 && lasts(old); ++round) {
+    rewrite(1);
+    primary().clean_up();
+  }
+  EXPECT_FALSE(lasts(old));
+  EXPECT_TRUE(lasts(young));
+}
+
+TEST_F(RetentionTest, DropsTakeNoRoomAndSoEndNoSnapshot) {
+  std::vector<TreeId> trees;
+  for (int each = 0; each < 5; ++each) {
+    trees.push_back(make_tree(80 * kMb));
+  }
+  Client& reader = hold_snapshot();
+  report_peer(400 * kMb);
+  for (const TreeId tree : trees) {
+    drop(tree);
+    primary().clean_up();
+  }
+  EXPECT_TRUE(lasts(reader));
+  EXPECT_EQ(SnapshotCosts(primary(), Store::Count::kFromPages).warnings().size(), 1U);
+
+  // The reserve is 256 MB, but a peer's report comes late.
+  report_peer(300 * kMb);
+  primary().clean_up();
+  EXPECT_FALSE(lasts(reader));
+}
+
+TEST_F(RetentionTest, PagesThatCompressMayComeToMoreThanTheDisk) {
+  report_peer(500 * kMb);
+  EXPECT_EQ(version_limit(primary().core(), 2000 * kMb) / kMb, 2000 + 500 - 256 - 64);
+}
+
+TEST_F(RetentionTest, ADiskThatStoresNoPagesSetsNoLimit) {
+  const test::TempDir folder;
+  StoreOptions options = options_;
+  options.storage.dir = folder.path();
+  options.storage.keeping = pages::Keeping::kNothing;
+  const Store store(options);
+  EXPECT_EQ(version_limit(store.core(), 0), UINT64_MAX);
+  EXPECT_EQ(room_for_chores(store.core()), 0U);
+}
+
+TEST_F(RetentionTest, TheLimitHoldsWhileCleanupIsBehindAndItsBacklogIsFree) {
+  options_.retention_bytes = 2 * kMb;
+  options_.background_cleanup = true;
+  restart_primary();
+  Gate cleaning("cleanup.before_leaf");
+  remove_range(5, 10);
+  cleaning.wait_until_reached();
+  for (int round = 0; round < 3; ++round) {
+    Client& old = hold_snapshot();
+    rewrite(3 * kMb);
+    Client& young = hold_snapshot();
+    for (const Deadline end = after(60s); lasts(old) && Clock::now() < end;) {
+      std::this_thread::sleep_for(10ms);
+    }
+    ASSERT_FALSE(lasts(old));
+    EXPECT_TRUE(lasts(young));
+    young.commit();
+  }
+}
+
+TEST_F(RetentionTest, AListingReadsTheDroppedTreesOnce) {
+  for (int each = 0; each < 20; ++each) {
+    const TreeId tree = make_tree(1000);
+    hold_snapshot();
+    drop(tree);
+  }
+  int listings = 0;
+  const ScheduleHook hook("graveyard.before_listing", [&] { ++listings; });
+  const std::vector<HorizonHolder> holders = primary().horizon_holders();
+  EXPECT_EQ(listings, 1);
+  ASSERT_EQ(holders.size(), 20U);
+  EXPECT_GE(holders.front().retained_bytes, holders.back().retained_bytes + 19 * pages::kPageBytes);
+}
+
+TEST_F(RetentionTest, OnlyThoseWhoOutrunCleanupWaitForIt) {
+  constexpr std::size_t kPadding = 1000;
+  fill(10, 8000, kPadding);
+  remove_range(10, 1500, kPadding);  // More than it takes up at once.
+  Gate cleaning("cleanup.before_leaf");
+  auto cleanup = in_background([&] { primary().clean_up(); });
+  cleaning.wait_until_reached();
+  // As if cleanup were getting on, but through nothing that was deleted.
+  const std::jthread slow_cleanup([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      primary().core().cleanup_brake.note_removed(0);
+    }
+  });
+
+  Gate braked("cleanup.brakes_writer");
+  remove_range(1500, 1600, kPadding);
+  auto deleter = in_background([&] { remove_range(1600, 8000, kPadding); });
+  braked.wait_until_reached();
+  EXPECT_EQ(Client(primary(), tree_).rows().size(), 10U);  // Its commit shows.
+  rewrite(kMb);
+  fill(7000, 7001, kPadding);  // It holds no lock.
+  braked.resume();
+  cleaning.resume();
+  deleter.get();
+  cleanup.get();
+  EXPECT_GT(primary().counters().at("cleanup_delay_microseconds"), 0U);
 }
 
 }  // namespace
