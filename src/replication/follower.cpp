@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "runtime/thread.h"
+#include "txn/retention.h"
 
 namespace baton::replication {
 namespace {
@@ -170,7 +171,8 @@ void Follower::report() {
                                 .guests = uplink.relay.guests(),
                                 .urgent = urgent,
                                 .out_of_room = store_.options().storage.disk->is_out_of_room(),
-                                .echo = uplink.relay.echo()});
+                                .echo = uplink.relay.echo(),
+                                .room_for_chores = txn::own_room_for_chores(store_)});
     ticket_sent_ = std::max(ticket_sent_, ticket);
     uplink.said_ready = ready;
     uplink.standing_due = now + uplink.standing_interval;

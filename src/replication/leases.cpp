@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "txn/retention.h"
+
 namespace baton::replication {
 
 void Leases::reserve(const std::string& replica, Deadline now) {
@@ -18,6 +20,11 @@ std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
   }
   lease.until = now + kLeaseLength;
   lease.stamp = standing.stamp;
+  lease.room = standing.room_for_chores;
+  if (lease.room < least_room_) {
+    least_room_ = lease.room;
+    txn::note_replicas_room(store_, least_room_);
+  }
   if (std::exchange(lease.replayed, standing.replayed) != standing.replayed ||
       standing.replayed >= standing.appended) {
     lease.replay_moved = now;
@@ -54,9 +61,11 @@ bool Leases::has(const std::string& replica) {
 
 void Leases::expire(Deadline now) {
   const ThreadLock lock(mutex_);
+  least_room_ = UINT64_MAX;
   for (auto next = leases_.begin(); next != leases_.end();) {
     auto& [replica, lease] = *next;
     if (now < lease.until) {
+      least_room_ = std::min(least_room_, lease.room);
       ++next;
       continue;
     }
@@ -64,6 +73,7 @@ void Leases::expire(Deadline now) {
     store_.release_floor(replica);
     next = leases_.erase(next);
   }
+  txn::note_replicas_room(store_, least_room_);
 }
 
 }  // namespace baton::replication

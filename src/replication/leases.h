@@ -19,7 +19,8 @@ inline constexpr Duration kLeaseLength = std::chrono::seconds(60);
 inline constexpr Duration kLongestStall = std::chrono::seconds(10);
 
 // The old versions that a primary keeps for each replica's queries, through a disconnection or a
-// change of parent. Safety does not depend on them. Thread-safe.
+// change of parent. Safety does not depend on them. For as long, chores also respect that
+// replica's room. Thread-safe.
 class Leases {
  public:
   explicit Leases(txn::Store& store) : store_(store) {}
@@ -42,11 +43,13 @@ class Leases {
     StandingOrder stamp;
     Lsn replayed{};
     Deadline replay_moved{};  // Or had nothing to do.
+    std::uint64_t room = UINT64_MAX;
   };
 
   txn::Store& store_;
   ThreadMutex mutex_;
   std::map<std::string, Lease> leases_ GUARDED_BY_LOCK(mutex_);
+  std::uint64_t least_room_ GUARDED_BY_LOCK(mutex_) = UINT64_MAX;  // It rises only in expire().
 };
 
 }  // namespace baton::replication

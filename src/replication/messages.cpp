@@ -98,7 +98,7 @@ Batch Batch::read(std::string_view message) {
   return batch;
 }
 
-void Report::write(std::string& out) const {
+void Report::write(std::string& out, unsigned protocol) const {
   ByteWriter writer(out);
   writer.varint(durable);
   for (const Standing& each : standings) {
@@ -107,10 +107,13 @@ void Report::write(std::string& out) const {
     writer.varint(each.oldest).varint(each.durable).varint(each.appended).varint(each.replayed);
     writer.varint(each.ready).varint(each.guests).varint(each.urgent).varint(each.out_of_room);
     writer.varint(each.echo.count());
+    if (protocol >= kProtocolWithRoom) {
+      writer.varint(each.room_for_chores);
+    }
   }
 }
 
-Report Report::read(std::string_view message) {
+Report Report::read(std::string_view message, unsigned protocol) {
   ByteReader in(message);
   Report report{.durable = in.varint<Lsn>()};
   while (!in.done()) {
@@ -127,8 +130,16 @@ Report Report::read(std::string_view message) {
                                 .urgent = in.varint<bool>(),
                                 .out_of_room = in.varint<bool>(),
                                 .echo = Duration(in.varint<Duration::rep>())});
+    if (protocol >= kProtocolWithRoom) {
+      report.standings.back().room_for_chores = in.varint();
+    }
   }
   return report;
+}
+
+void send(Channel& channel, const Report& report) {
+  report.write(channel.draft(), channel.protocol());
+  channel.send_draft(after(kPatience));
 }
 
 }  // namespace baton::replication

@@ -32,6 +32,8 @@ inline constexpr std::size_t kMaxBatchBytes = 512 << 10;
 
 // From this one on, a Request may only compare, and an Answer has earlier marks.
 inline constexpr unsigned kProtocolWithEarlierMarks = 6;
+// From this one on, a Standing tells of its node's room.
+inline constexpr unsigned kProtocolWithRoom = 7;
 
 // A node, as others know it.
 struct Peer {
@@ -101,6 +103,7 @@ struct Standing {
   // The newest pulse's time, plus however long this replica and the relays have since held it back.
   // The primary's clock is ahead of that by the round trip. Zero before the first.
   Duration echo{};
+  std::uint64_t room_for_chores = UINT64_MAX;  // See txn/retention.h. No limit if it is not known.
 };
 
 // Since that replica's Standing with this ticket, the primary holds the floor at or below `held`.
@@ -133,8 +136,8 @@ struct Report {
   Lsn durable{};
   std::vector<Standing> standings;  // The follower's own, and those of the replicas below it.
 
-  void write(std::string& out) const;
-  static Report read(std::string_view message);
+  void write(std::string& out, unsigned protocol) const;
+  static Report read(std::string_view message, unsigned protocol);
 };
 
 template <typename Message>
@@ -142,6 +145,8 @@ void send(Channel& channel, const Message& message) {
   message.write(channel.draft());
   channel.send_draft(after(kPatience));
 }
+
+void send(Channel& channel, const Report& report);
 
 Answer ask(Channel& channel, const Request& request);
 

@@ -208,7 +208,8 @@ void Streams::read_reports(Stream& stream) {
       runtime::describe_thread("peer", priority(fed));
     }
     const Duration patience = stream.seat == Seat::kChild ? kQuietLimit : kPatience;
-    Report report = Report::read(stream.channel.receive(after(patience)));
+    Report report =
+        Report::read(stream.channel.receive(after(patience)), stream.channel.protocol());
     {
       const ThreadLock lock(mutex_);
       stream.durable = report.durable;

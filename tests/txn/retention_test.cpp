@@ -106,10 +106,8 @@ TEST_F(RetentionTest, DropsDoNotEndAYoungSnapshotWithTheOldest) {
 }
 
 TEST_F(RetentionTest, DropsTakeNoRoomAndSoEndNoSnapshot) {
-  std::vector<TreeId> trees;
-  for (int each = 0; each < 5; ++each) {
-    trees.push_back(make_tree(80 * kMb));
-  }
+  std::array<TreeId, 5> trees{};
+  std::ranges::generate(trees, [this] { return make_tree(80 * kMb); });
   Client& reader = hold_snapshot();
   report_peer(400 * kMb);
   for (const TreeId tree : trees) {
