@@ -1,10 +1,12 @@
 #include "pages/borrower.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/schedule_point.h"
+#include "pages/arrival.h"
 #include "pages/lent_page.h"
 #include "runtime/heap_sizes.h"
 #include "runtime/lock_holders.h"
@@ -19,39 +21,26 @@ constexpr Duration kStopCheck = 50ms;
 constexpr Duration kLongestReplayWait = 30s;
 constexpr std::size_t kMostExpected = 32768;
 constexpr Duration kLongestExpectation = 2s;
-// An arrival whose queue grows past its limit is given up, and the page is asked for again.
-constexpr std::size_t kMostQueuedBytes = 4 << 20;
-constexpr std::size_t kMostQueuedBytesUnawaited = kPageBytes;
+constexpr Duration kLongestTrying = 60s;
+// Past these, an arrival is given up if it is only expected, and otherwise lingers.
+constexpr std::size_t kMostQueuedBytesUnwanted = kPageBytes;
+constexpr std::size_t kShortQueueBytes = 8 * kPageBytes;
 
 // Parts of a wait for a loan.
 constexpr runtime::WaitEvent kLoanUnderLock{"IO", "LoanUnderLock"};
 constexpr runtime::WaitEvent kLoanAheadOfLog{"IO", "LoanAheadOfLog"};
 
-struct QueuedRecord {
-  log::RecordType type;
-  Lsn end;
-  std::string payload;
-};
-
 SqlError unusable(PageId page, std::string_view why) {
   return {sqlstate::kIoError, "could not read page {} from another node: {}", raw(page), why};
+}
+
+SqlError too_far_behind(PageId page) {
+  return unusable(page, "this node's log is too far behind it");
 }
 
 }  // namespace
 
 SqlError damaged_on_the_way(PageId page) { return unusable(page, "it was damaged on the way"); }
-
-// All but the loan and `skips` is guarded by the borrower's mutex.
-struct Borrower::Arrival {
-  std::shared_ptr<Loan> loan = std::make_shared<Loan>();
-  Deadline asked = Clock::now();
-  std::vector<QueuedRecord> queue;
-  std::size_t queued_bytes = 0;
-  std::atomic<int> skips = 0;  // Queued records that replay has not finished.
-  bool completes = false;      // A part that is in the pool. Fixed before the loan is asked for.
-  bool awaited = false;
-  bool over = false;  // It has been installed or given up.
-};
 
 Borrower::Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Log& log,
                    PageSource* peers, Tally& tally)
@@ -67,15 +56,19 @@ Borrower::Borrower(Frames& frames, Evictor& evictor, Holdings& holdings, log::Lo
 // each undo the others' work.
 bool Borrower::make_room_to_expect() {
   for (const Deadline now = Clock::now(); !expected_.empty(); expected_.pop_front()) {
-    if (const auto oldest = expected_.front().lock(); oldest && !oldest->awaited) {
+    if (const auto oldest = expected_.front().lock(); oldest && !oldest->wanted) {
       if (now < oldest->asked + kLongestExpectation) {
         break;
       }
       cancel(*oldest);
     }
   }
-  return arrivals_.size() < std::min({kMostExpected, frames_.capacity() / 8,
-                                      runtime::heap::share_for_reading_ahead() / kPageBytes});
+  return arrivals_.size() < most_expected();
+}
+
+std::size_t Borrower::most_expected() const {
+  return std::min({kMostExpected, frames_.capacity() / 8,
+                   runtime::heap::share_for_reading_ahead() / kPageBytes});
 }
 
 // A pool with room takes whole leaves, but only as fast as they come without a queue.
@@ -136,13 +129,16 @@ std::shared_ptr<Borrower::Arrival> Borrower::request(const Sought& sought, Need 
     return nullptr;
   }
   std::shared_ptr<Arrival>& entry = arrivals_[page];
-  // A page that was only expected may have failed long ago, which says nothing about now.
-  if (entry && !entry->awaited && entry->loan->answered.value() != 0 && entry->loan->error) {
+  // A page that nobody waits for may have failed long ago, which says nothing about now.
+  if (entry && entry->waiters == 0 && entry->has_failed()) {
     std::exchange(entry, nullptr)->over = true;
   }
   const bool is_new = entry == nullptr;
   const std::shared_ptr<Arrival> arrival = is_new ? entry = std::make_shared<Arrival>() : entry;
-  arrival->awaited = arrival->awaited || need == Need::kNow;
+  if (need == Need::kNow) {
+    arrival->wanted = true;
+    ++arrival->waiters;
+  }
   if (!is_new) {
     return arrival;
   }
@@ -154,7 +150,7 @@ std::shared_ptr<Borrower::Arrival> Borrower::request(const Sought& sought, Need 
   } else {
     arrival->completes = part != nullptr;
   }
-  const Lsn needed = holdings_.needed_for(page);
+  const Lsn needed = arrival->covered = holdings_.needed_for(page);
   if (need == Need::kSoon) {
     expected_.push_back(arrival);
   }
@@ -169,6 +165,11 @@ void Borrower::cancel(Arrival& arrival) {
   if (!std::exchange(arrival.over, true)) {
     arrivals_.erase(arrival.loan->page);
   }
+}
+
+void Borrower::give_up(Arrival& arrival) {
+  const std::scoped_lock lock(mutex_);
+  cancel(arrival);
 }
 
 void Borrower::expect(std::span<const Sought> pages) {
@@ -210,65 +211,115 @@ bool Borrower::is_still_newest(const Loan& loan) const {
 }
 
 Frame* Borrower::borrow(const Sought& sought, Form form, runtime::Interruptible interruptible) {
-  Loans loans;
-  const std::shared_ptr<Arrival> arrival = request(sought, Need::kNow, loans);
-  if (!arrival) {
-    return nullptr;
+  for (std::optional<Deadline> first_asked;;) {
+    Loans loans;
+    const std::shared_ptr<Arrival> arrival = request(sought, Need::kNow, loans);
+    if (!arrival) {
+      return nullptr;
+    }
+    absl::Cleanup leaves = [&] { leave(arrival); };
+    if (!loans.empty()) {
+      peers_->ask(loans);
+    }
+    Frame* const frame = wait_and_install(arrival, form, interruptible);
+    if (frame != nullptr) [[likely]] {
+      std::move(leaves).Cancel();
+      return frame;
+    }
+    if (!arrival->overflowed) {
+      return nullptr;
+    }
+    first_asked = first_asked.value_or(arrival->asked);
+    if (Clock::now() > *first_asked + kLongestTrying) {
+      throw unusable(sought.page, "it changes faster than any copy of it keeps up");
+    }
   }
-  if (!loans.empty()) {
-    peers_->ask(loans);
-  }
+}
+
+// Only what is wrong with the loan ends the arrival. A waiter's cancel or timeout is its own.
+Frame* Borrower::wait_and_install(const std::shared_ptr<Arrival>& arrival, Form form,
+                                  runtime::Interruptible interruptible) {
   Loan& loan = *arrival->loan;
+  await_answer(loan, interruptible);
+  const Lsn saved_before = log_.saved();
+  if (!loan.error && !await_log(loan, interruptible)) {
+    constexpr std::uint64_t kMostWaits = 8;
+    const Lsn saved = log_.saved();
+    if (saved + kMostWaits * (saved - saved_before) < loan.proof.position) {
+      give_up(*arrival);  // The lender may have a log that this node will never get.
+    }
+    throw too_far_behind(loan.page);
+  }
   try {
-    await(loan, interruptible);
+    if (loan.error) {
+      throw SqlError(*loan.error);
+    }
+    check_history(loan);
     return install(*arrival, form);
   } catch (const SqlError&) {
-    const std::scoped_lock lock(mutex_);
-    cancel(*arrival);
+    give_up(*arrival);
     throw;
   }
 }
 
 void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
-  const auto check_running = [&] {
-    if (interruptible == runtime::Interruptible::kYes || stopped_) {
-      runtime::Task::current().check_interrupt();  // A session has been told why.
-    }
-    if (stopped_) {
-      throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
-    }
-  };
+  await_answer(loan, interruptible);
+  if (loan.error) {
+    throw SqlError(*loan.error);
+  }
+  if (!await_log(loan, interruptible)) {
+    throw too_far_behind(loan.page);
+  }
+  check_history(loan);
+}
+
+void Borrower::check_running(runtime::Interruptible interruptible) const {
+  if (interruptible == runtime::Interruptible::kYes || stopped_) {
+    runtime::Task::current().check_interrupt();  // A session has been told why.
+  }
+  if (stopped_) {
+    throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
+  }
+}
+
+void Borrower::await_answer(Loan& loan, runtime::Interruptible interruptible) {
   if (loan.answered.value() == 0) {
     const runtime::Waiting waiting(kPageRead);
     const Deadline asked = Clock::now();
     while (!loan.answered.wait(1, after(kStopCheck), runtime::Interruptible::kNo)) {
-      check_running();
+      check_running(interruptible);
     }
     if (runtime::is_holding_locks()) {
       runtime::note_wait(kLoanUnderLock, Clock::now() - asked);
     }
   }
-  if (loan.error) {
-    throw SqlError(*loan.error);
-  }
+}
+
+// Returns false if that takes too long.
+bool Borrower::await_log(const Loan& loan, runtime::Interruptible interruptible) {
   schedule_point("borrow.answered");
   tally_.bytes_borrowed += loan.packed.size();
-  const auto has_log_by = [&](Deadline until) {
-    return replayer_.wait(loan.reflects.position, until) &&
-           (log_.appended() >= loan.proof.position ||
-            log_.wait_saved(loan.proof.position, until, runtime::Interruptible::kNo));
-  };
-  if (!has_log_by(Deadline{})) {
+  if (!has_log_for(loan, Deadline{})) {
     const runtime::Waiting waiting(kPageRead);
     const Deadline began = Clock::now();
-    while (!has_log_by(after(kStopCheck))) {
-      check_running();
+    while (!has_log_for(loan, after(kStopCheck))) {
+      check_running(interruptible);
       if (Clock::now() > began + kLongestReplayWait) {
-        throw unusable(loan.page, "this node's log is too far behind it");
+        return false;
       }
     }
     runtime::note_wait(kLoanAheadOfLog, Clock::now() - began);
   }
+  return true;
+}
+
+bool Borrower::has_log_for(const Loan& loan, Deadline deadline) {
+  return replayer_.wait(loan.reflects.position, deadline) &&
+         (log_.appended() >= loan.proof.position ||
+          log_.wait_saved(loan.proof.position, deadline, runtime::Interruptible::kNo));
+}
+
+void Borrower::check_history(const Loan& loan) {
   if (points_.at(loan.reflects.position) != loan.reflects || !agrees_with(loan.proof)) {
     throw unusable(loan.page, "that node has another log");
   }
@@ -306,7 +357,10 @@ Frame* Borrower::install(Arrival& arrival, Form form) {
     return nullptr;
   }
   WriteGuard guard(frame);
-  for (const QueuedRecord& record : arrival.queue) {
+  if (guard.lsn() == Lsn{} && !replayer_.starts_blank(page)) {
+    store(guard.data(), arrival.loan->reflects.position);
+  }
+  for (const Arrival::QueuedRecord& record : arrival.queue) {
     replayer_.redo({record.type, record.end, record.payload}, guard);
   }
   ++(frame.is_part() ? tally_.parts : borrowed_);
@@ -328,6 +382,7 @@ bool Borrower::enter_pool(Arrival& arrival, Frame& frame) {
       return false;
     }
     if (arrival.skips == 0) {
+      note_answer(arrival);
       cancel(arrival);
       return evictor_.admit(frame, arrival.loan->page);
     }
@@ -418,16 +473,41 @@ bool Borrower::skip(PageId page, const log::Record& record, Part part,
   if (found == arrivals_.end()) {
     return true;
   }
-  Arrival& arrival = *held.emplace_back(found->second);
-  ++arrival.skips;
-  arrival.queued_bytes += sizeof(QueuedRecord) + record.payload.size();
-  if (part == Part::kFresh ||
-      arrival.queued_bytes > (arrival.awaited ? kMostQueuedBytes : kMostQueuedBytesUnawaited)) {
-    cancel(arrival);
-  } else {
-    arrival.queue.push_back({record.type, record.end, std::string(record.payload)});
-  }
+  const std::shared_ptr<Arrival>& arrival = held.emplace_back(found->second);
+  ++arrival->skips;
+  part == Part::kFresh ? cancel(*arrival) : enqueue(arrival, record);
   return true;
+}
+
+void Borrower::enqueue(const std::shared_ptr<Arrival>& arrival, const log::Record& record) {
+  note_answer(*arrival);
+  if (record.end <= arrival->covered) {
+    return;
+  }
+  const std::size_t bytes =
+      arrival->queue.emplace_back(record.type, record.end, std::string(record.payload)).bytes();
+  arrival->queued_bytes += bytes;
+  if (arrival->lingers) {
+    lingering_bytes_ += bytes;
+  } else if (!arrival->wanted && arrival->queued_bytes > kMostQueuedBytesUnwanted) {
+    cancel(*arrival);
+  } else if (arrival->queued_bytes > kShortQueueBytes) {
+    let_linger(arrival);
+  }
+}
+
+// What a blank copy reflects is the lender's saved position, which its replay may not have reached.
+void Borrower::note_answer(Arrival& arrival) const {
+  const Loan& loan = *arrival.loan;
+  if (!arrival.is_answered() || std::exchange(arrival.knows_answer, true) || loan.error ||
+      (is_lent_blank(loan.packed) && replayer_.starts_blank(loan.page))) {
+    return;
+  }
+  arrival.covered = std::max(arrival.covered, loan.reflects.position);
+  std::erase_if(arrival.queue, [&](const Arrival::QueuedRecord& record) {
+    arrival.queued_bytes -= record.end <= arrival.covered ? record.bytes() : 0;
+    return record.end <= arrival.covered;
+  });
 }
 
 void Borrower::end_skip(Arrival& held) { --held.skips; }

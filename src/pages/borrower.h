@@ -13,6 +13,10 @@
 //   be evicted again unseen.
 // - One that is to complete a part is void if the part leaves, for the same reason. No other part
 //   can take its place meanwhile, since a page has one arrival at a time.
+// - A blank copy may be of a page that was freed before the lender copied its shard. So it takes
+//   the position that it reflects, unless it is of a page that the log changes without making it.
+//
+// An arrival outlives its waiters, and comes to an end under any steady lag of either node.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -56,6 +60,8 @@ class Borrower {
     std::function<void(const log::Record&, WriteGuard&)> redo;
     // Whether every record up to a position has been applied by the deadline. Not interruptible.
     std::function<bool(Lsn, Deadline)> wait;
+    // Whether records change the page while it is still blank. No such page is ever freed.
+    std::function<bool(PageId)> starts_blank;
   };
   struct Arrival;
 
@@ -75,6 +81,12 @@ class Borrower {
   Frame* borrow(const Sought& sought, Form form, runtime::Interruptible interruptible);
   // Asks for the pages without waiting. One enters the pool only if borrow() follows soon.
   void expect(std::span<const Sought> pages);
+  // Brings in the pages that are ready, and whose waiters have gone or are slow. Call it now and
+  // then, with no latch.
+  void finish_lingering();
+  // The same for replay, between its batches. If the queues are too long, it waits for a lender
+  // that is on its way, or else gives arrivals up. Interruptible.
+  void keep_pace();
 
   // Replay has ended for good. From now on a node that keeps nothing borrows only a part
   // (tree/leaf_part.h) of a leaf that is seldom wanted, and for one key.
@@ -125,16 +137,30 @@ class Borrower {
 
   // Adds the page's loan to `to_ask`, if it is a new one.
   std::shared_ptr<Arrival> request(const Sought& sought, Need need, Loans& to_ask);
+  Frame* wait_and_install(const std::shared_ptr<Arrival>& arrival, Form form,
+                          runtime::Interruptible interruptible);
+  void await_answer(Loan& loan, runtime::Interruptible interruptible);
+  bool await_log(const Loan& loan, runtime::Interruptible interruptible);
+  bool has_log_for(const Loan& loan, Deadline deadline);
+  void check_running(runtime::Interruptible interruptible) const;
+  void check_history(const Loan& loan);
   bool agrees_with(log::Mark proof);
   Frame* install(Arrival& arrival, Form form);
   bool enter_pool(Arrival& arrival, Frame& frame);
   Frame* complete(Arrival& arrival, Frame& copy);
   void drop(Frame& frame);
+  void leave(const std::shared_ptr<Arrival>& arrival);
+  void give_up(Arrival& arrival);
+  std::shared_ptr<Arrival> find_overlong(std::size_t room);
+  std::size_t most_expected() const;
   // These need mutex_.
   bool prefers_part(PageId page);
   bool try_drop_part(Frame& frame, PageId page);
   bool make_room_to_expect();
   void cancel(Arrival& arrival);
+  void note_answer(Arrival& arrival) const;
+  void enqueue(const std::shared_ptr<Arrival>& arrival, const log::Record& record);
+  void let_linger(const std::shared_ptr<Arrival>& arrival);
 
   Frames& frames_;
   Evictor& evictor_;
@@ -160,6 +186,10 @@ class Borrower {
   std::deque<std::weak_ptr<Arrival>> expected_;  // Oldest first.
   const std::shared_ptr<Arrival> from_disk_;     // Stands for every lost page's own copy.
   std::atomic<bool> ever_asked_ = false;
+  std::vector<std::shared_ptr<Arrival>> lingering_;
+  std::atomic<std::size_t> lingering_bytes_ = 0;  // No less than their queues take.
+  std::atomic<bool> any_lingers_ = false;
+  Deadline next_look_{};  // Replay's own.
 };
 
 }  // namespace baton::pages

@@ -35,6 +35,7 @@ class BufferPool {
   // Which pages this node keeps.
   Holdings& holdings() const { return store_; }
   // For reads that should leave the pool alone.
+  Borrower& borrower() const { return borrower_; }
   Bypass& bypass() { return bypass_; }
   Room& room() const { return room_; }
   std::size_t capacity() const { return frames_.capacity(); }

@@ -128,9 +128,9 @@ double Checkpointer::choose_speed(std::size_t step) const {
   return has_old_log ? std::max(for_pages, first_turn_speed_) : for_pages;
 }
 
-bool Checkpointer::checkpoint_now(Deadline deadline) {
+bool Checkpointer::checkpoint_unless(const GiveUp& give_up) {
   CHECK(capture_, "checkpoints were never started");
-  const GiveUp too_late = [&] { return abandoned_.load() || Clock::now() >= deadline; };
+  const GiveUp too_late = [&] { return abandoned_.load() || give_up(); };
   WriteBatch batch(store_, log_, kGroupFrames);
   return write_all(batch, too_late);
 }

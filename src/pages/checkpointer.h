@@ -57,10 +57,10 @@ class Checkpointer {
   // start() and stop() are for one thread at a time.
   void start(std::function<Checkpoint()> capture);
   void stop();
-  // Makes checkpoint_now() give up, now and from now on.
+  // Makes checkpoint_unless() give up, now and from now on.
   void abandon() { abandoned_.store(true); }
   // Blocks the thread. Needs an earlier start(), but works after stop().
-  bool checkpoint_now(Deadline deadline);
+  bool checkpoint_unless(const std::function<bool()>& give_up);
   // Has the running thread do that. Interruptible.
   bool await_checkpoint(Deadline deadline);
   // No checkpoint is committed while this is held.

@@ -97,6 +97,10 @@ void copy_part_for_peer(PageId page, std::string_view part, std::string& lent) {
   store(lent.data(), header);
 }
 
+bool is_lent_blank(std::string_view lent) {
+  return lent.size() == sizeof(LentHeader) && load<LentHeader>(lent.data()).extent.is_absent();
+}
+
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form) {
   const std::optional<LentParts> parts = open_lent(page, lent);
   if (!parts || parts->overlay.empty()) {

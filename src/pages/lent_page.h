@@ -23,6 +23,8 @@ OnlyKey key_wished_by(std::string_view wish);
 // Replaces `lent`.
 void copy_part_for_peer(PageId page, std::string_view part, std::string& lent);
 
+// Whether it is of a page that no record has changed, as far as the lender knows.
+bool is_lent_blank(std::string_view lent);
 // As Forms::fill(). Returns false if it was damaged on the way.
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form);
 // The same for a whole page, outside the pool.

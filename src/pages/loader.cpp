@@ -79,7 +79,8 @@ io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
                      });
 }
 
-// With no frame for a page, the store has all of it.
+// With no frame for a page, the store has all of it, but for a change that it is reserved for. That
+// may be in the log already, and a borrower may have replayed it.
 io::Reads Loader::start_passing(std::span<const PageId> pages, OnPassing on_passing) {
   std::vector<Wanted> wanted;
   for (std::size_t index = 0; index < pages.size(); ++index) {
@@ -96,8 +97,9 @@ io::Reads Loader::start_passing(std::span<const PageId> pages, OnPassing on_pass
                        count(bytes);
                        thread_local std::string list;
                        const auto copy_queue = [&] {
-                         return all_changes(store_, page, place, bytes, list) ==
-                                LocalStore::Queue::kCopied;
+                         return !evictor_.absent_space().is_reserved(page) &&
+                                all_changes(store_, page, place, bytes, list) ==
+                                    LocalStore::Queue::kCopied;
                        };
                        if (is_intact(page, place.extent, bytes.page) &&
                            frames_.if_absent(page, copy_queue) && !lacks(page)) {

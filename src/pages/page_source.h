@@ -71,6 +71,8 @@ class PageSource {
 
   // Never waits. Every loan is answered within a bounded time.
   virtual void ask(std::span<const std::shared_ptr<Loan>> loans) = 0;
+  // Whether a node that has the page is visibly working its way towards an answer.
+  virtual bool is_coming(const Loan& /*loan*/) const { return false; }
   // A page server may yet need the log from here on.
   virtual Lsn oldest_needed_log() const = 0;
   // A primary that has appended past this is outrunning its page servers.

@@ -117,12 +117,16 @@ void Storage::stop_checkpoints() {
 }
 
 bool Storage::checkpoint_now(Deadline deadline) {
+  return checkpoint_unless([deadline] { return Clock::now() >= deadline; });
+}
+
+bool Storage::checkpoint_unless(const std::function<bool()>& give_up) {
   if (!folder_.keeps_log()) {
     return true;
   }
   bool done = false;
   runtime::run_blocking(
-      [&] { io::stop_node_on_failure([&] { done = checkpointer_.checkpoint_now(deadline); }); });
+      [&] { io::stop_node_on_failure([&] { done = checkpointer_.checkpoint_unless(give_up); }); });
   return done;
 }
 

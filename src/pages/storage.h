@@ -44,6 +44,8 @@ class Storage {
   // Takes one at full speed, after stop_checkpoints() too. Returns false if its position was not
   // saved by the deadline.
   bool checkpoint_now(Deadline deadline);
+  // The same until `give_up` says so, which several threads may ask at once.
+  bool checkpoint_unless(const std::function<bool()>& give_up);
   // The same while checkpoints are running, but by their thread, so the wait can be interrupted.
   bool await_checkpoint(Deadline deadline) {
     return !folder_.keeps_log() || checkpointer_.await_checkpoint(deadline);

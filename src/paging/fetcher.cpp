@@ -131,6 +131,7 @@ struct Fetcher::Peer {
   std::size_t unsent = 0;  // Among the unanswered.
   Deadline heard = Clock::now();
   Deadline moved = Clock::now();
+  Deadline advanced{};  // When its replay last did.
   const Deadline began = Clock::now();
   bool proven = false;                    // It has been level with the log, or has lasted.
   std::optional<Deadline> failing_since;  // When the first of the unproven before it began.
@@ -189,6 +190,16 @@ Sightings Fetcher::sightings() const {
 bool Fetcher::is_idle() const {
   const std::scoped_lock lock(mutex_);
   return timers_.empty();
+}
+
+bool Fetcher::is_coming(const Loan& loan) const {
+  const std::scoped_lock lock(mutex_);
+  const Deadline lately = Clock::now() - kSilenceLimit;
+  return std::ranges::any_of(peers_, [&](const auto& peer) {
+    return peer->can_lend(loan.page) &&
+           (peer->report->replayed < loan.needed.position ? peer->advanced : peer->owed_since) >
+               lately;
+  });
 }
 
 void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
@@ -446,9 +457,9 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
     const std::scoped_lock lock(mutex_);
     const Deadline now = Clock::now();
     const bool level = report.replayed >= saved_.load();
-    if (level || !peer.report || peer.report->replayed != report.replayed) {
-      peer.moved = now;
-    }
+    const bool advances = !peer.report || peer.report->replayed != report.replayed;
+    peer.advanced = advances ? now : peer.advanced;
+    peer.moved = advances || level ? now : peer.moved;
     peer.proven = peer.proven || level || now - peer.began > kAbsenceLimit;
     peer.report = report;
     peer.connected = true;

@@ -59,6 +59,7 @@ class Fetcher final : public pages::PageSource {
   void set_pace_limit(Lsn position) { pace_limit_ = position; }
 
   void ask(std::span<const std::shared_ptr<pages::Loan>> loans) override;
+  bool is_coming(const pages::Loan& loan) const override;
   Lsn oldest_needed_log() const override { return oldest_needed_log_; }
   Lsn pace_limit() const override { return pace_limit_; }
 

@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <deque>
+#include <future>
 #include <optional>
 #include <thread>
 #include <utility>
@@ -24,13 +26,28 @@ constexpr std::size_t kMostPagesInFlight = 96;
 constexpr std::size_t kFewestPagesInFlight = 8;
 constexpr double kLeastPagesRebuiltInSecond = 400;
 constexpr double kSecondsInFlight = 0.01;
-constexpr Duration kLongestCheckpointWait = std::chrono::seconds(30);
-constexpr Duration kReplayWaitStep = std::chrono::milliseconds(100);
+constexpr Duration kStepOfCopysWaits = std::chrono::milliseconds(100);
 
 void require_room(const pages::Room& room) {
   if (!has_room_to_copy(room.report())) {
     throw SqlError(sqlstate::kDiskFull, "the disk has no room for more shards");
   }
+}
+
+// That takes as long as the disk needs for all that is in the pool. Only this thread may ask
+// `give_up`.
+bool store_copies(pages::Storage& storage, const std::function<bool()>& give_up) {
+  std::atomic<bool> has_given_up = false;
+  std::future<bool> stored = std::async(std::launch::async, [&] {
+    return storage.checkpoint_unless([&] { return has_given_up.load(); });
+  });
+  const absl::Cleanup ends_it = [&] { has_given_up = true; };
+  while (stored.wait_for(kStepOfCopysWaits) == std::future_status::timeout) {
+    if (give_up()) {
+      return false;
+    }
+  }
+  return stored.get();
 }
 
 class Copier {
@@ -186,19 +203,20 @@ void copy_shards(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace
   holdings.begin_keeping(shards);
   const absl::Cleanup undoes = [&] {
     if (const pages::ShardSet left = shards - holdings.held(); left != pages::ShardSet::kNone) {
+      spdlog::warn("the copying of {} shards is given up", count(left));
       holdings.release(left, store.log());
     }
   };
   // Replay may be within a record whose new page it has passed over. The copy would not hear of
   // that page from a map that is older than the record.
   for (const Lsn begun = store.log().saved();
-       !store.wait_published(begun, after(kReplayWaitStep));) {
+       !store.wait_published(begun, after(kStepOfCopysWaits));) {
     if (give_up()) {
       return;
     }
   }
   Copier copier(store, shards, pace, give_up);
-  if (copier.fill() && store.storage().checkpoint_now(after(kLongestCheckpointWait))) {
+  if (copier.fill() && store_copies(store.storage(), give_up)) {
     holdings.mark_held(copier.whole());
   }
   if (copier.failure()) {

@@ -76,6 +76,7 @@ void Replay::run(const std::stop_token& stop) {
 std::span<const log::Record> Replay::await_batch(std::span<const log::Record> records) {
   records = records.first(std::min(kBatchRecords, records.size()));
   try {
+    core_.forest.pool.borrower().keep_pace();
     core_.forest.pool.room().slow_down(pages::Room::Holds::kNothing);
     while (core_.forest.pool.room().pause_if_due()) {
     }

@@ -108,10 +108,13 @@ Store::Store(const StoreOptions& options) : storage_(with_tree_format(options.st
   log().release_before(checkpoint.redo);  // Now that the slots hold theirs.
   storage_.borrower().set_replayer(
       {.redo = std::bind_front(replay_on, std::ref(core_->forest)),
-       .wait = [this](Lsn position, Deadline deadline) {
-         return replay_->position().wait(raw(position), deadline, Interruptible::kNo) &&
-                log().wait_saved(position, deadline, Interruptible::kNo);
-       }});
+       .wait =
+           [this](Lsn position, Deadline deadline) {
+             return replay_->position().wait(raw(position), deadline, Interruptible::kNo) &&
+                    log().wait_saved(position, deadline, Interruptible::kNo);
+           },
+       .starts_blank =
+           [](PageId page) { return !pages::is_version_page(page) && tree::is_reserved(page); }});
   storage_.start_checkpoints([this] { return capture_checkpoint(); });
 }
 

@@ -80,6 +80,46 @@ TEST_F(ShardCopy, TakesEveryPageThatADamagedMapMayName) {
   EXPECT_EQ(Client(replica(), tree_).rows(), Client(primary(), tree_).rows());
 }
 
+// A checkpoint waits for the latch of a changed page, as it would for a slow disk.
+class SlowlyStoredCopy : public ShardCopy {
+ protected:
+  std::future<void> copy_up_to_its_checkpoint() {
+    catch_up();
+    latched_ = replica().storage().pool().write(PageId{60000});
+    latched_->mark_for_writing();
+    const std::atomic<std::uint64_t>& checkpoints =
+        replica().storage().tally().checkpoints_requested;
+    const std::uint64_t before = checkpoints;
+    auto copying = in_background([this] {
+      paging::RebuildingPace pace;
+      paging::copy_shards(replica(), pages::ShardSet::kAll, pace,
+                          [this] { return gives_up_.load(); });
+    });
+    while (checkpoints == before) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return copying;
+  }
+
+  std::optional<pages::WriteGuard> latched_;
+  std::atomic<bool> gives_up_ = false;
+};
+
+TEST_F(SlowlyStoredCopy, IsKeptHoweverLongThatTakes) {
+  std::future<void> copying = copy_up_to_its_checkpoint();
+  EXPECT_EQ(copying.wait_for(std::chrono::seconds(31)), std::future_status::timeout);
+  latched_.reset();
+  copying.get();
+  EXPECT_EQ(replica().storage().holdings().held(), pages::ShardSet::kAll);
+}
+
+TEST_F(SlowlyStoredCopy, CanStillBeGivenUp) {
+  std::future<void> copying = copy_up_to_its_checkpoint();
+  gives_up_ = true;
+  copying.get();
+  EXPECT_EQ(replica().storage().holdings().held(), pages::ShardSet::kNone);
+}
+
 // Its replay stops after that page of a split.
 class ShardCopyInASplit : public ShardCopy, public testing::WithParamInterface<int> {};
 

@@ -4,6 +4,8 @@
 #include "pages/counters.h"
 #include "support/heap_limit.h"
 #include "support/other_history.h"
+#include "tree/descent.h"
+#include "tree/page_change.h"
 #include "txn/core.h"
 #include "txn/harness.h"
 #include "txn/lender.h"
@@ -84,6 +86,136 @@ TEST_F(Borrowing, APageDoesNotArriveInTheMiddleOfItsSplit) {
   EXPECT_EQ(reading.wait_for(100ms), std::future_status::timeout);
   leaf_skipped.resume();
   EXPECT_EQ(reading.get(), std::to_string(moved));
+}
+
+TEST_F(Borrowing, ALeafThatItsLenderKnowsOnlyAsBlankTakesNoOlderRecord) {
+  for (std::uint64_t row = 0; row < 300; row += 20) {
+    remove_range(row + 1, row + 20, kPadding);
+  }
+  catch_up();
+  const auto leaf_of = [&](std::uint64_t row) {
+    return tree::descend(primary().forest(), tree_, {key_of(row, kPadding)}, 0).value().node.id();
+  };
+  std::map<PageId, std::uint64_t> rows;
+  for (std::uint64_t row = 0; row < 300; row += 20) {
+    rows[leaf_of(row)] = row;
+  }
+  primary().clean_up();
+  std::erase_if(rows,
+                [&](auto each) { return tree::is_allocated(primary().forest(), each.first); });
+  ASSERT_FALSE(rows.empty());
+  lender_.forgets_freed_pages = true;
+  const auto [freed, row] = *rows.begin();
+  auto reading = lender_.hold_during([&, row = row] { return read(row); });
+  catch_up();
+  lender_.answer();
+  EXPECT_EQ(reading.get(), std::to_string(row));
+  // Or recovery would apply those records to it, if it were stored.
+  const Lsn borrowed = replica().storage().pool().write(freed).lsn();
+  EXPECT_GE(borrowed, primary().storage().pool().write(freed).lsn());
+}
+
+TEST_F(Borrowing, ABlankMapTakesTheRecordsThatItsLenderHadNotReplayed) {
+  const PageId map = tree::next_map(PageId{});
+  auto reading = lender_.hold_during([&] { return replica().storage().pool().write(map).lsn(); });
+  tree::PageChange change(primary().forest());
+  change.set_bytes(change.latch(map), pages::kPageHeaderBytes + 1, "\x01");
+  const Lsn changed = change.commit();
+  primary().log().wait_saved(changed, kNever, runtime::Interruptible::kNo);
+  catch_up();
+  lender_.let_held_reflect(pages::point_at(primary().log(), changed));
+  lender_.answer();
+  EXPECT_EQ(reading.get(), changed);
+  EXPECT_TRUE(tree::is_allocated(replica().forest(), PageId{raw(map) + 8}));
+}
+
+// The first leaf, of which the loans are counted.
+class OneLeaf : public Borrowing {
+ protected:
+  void SetUp() override {
+    Borrowing::SetUp();
+    leaf_ = tree::descend(primary().forest(), tree_, {key_of(0, kPadding)}, 0).value().node.id();
+    lender_.before_lending = [this](const pages::Loan& loan) { loans_ += loan.page == leaf_; };
+  }
+
+  // With over 8 MB of records.
+  void keep_changing() {
+    Client client(primary(), tree_);
+    for (int round = 0; round < 16000; ++round) {
+      ASSERT_EQ(client.set(key_of(0, kPadding), std::to_string(round % 10)), Outcome::kDone);
+    }
+    client.commit();
+  }
+  auto borrow_in_background() {
+    return lender_.hold_during([this] { replica().storage().pool().read(leaf_); });
+  }
+  void ask_and_time_out() {
+    lender_
+        .hold_during([this] {
+          runtime::Task::current().interrupt(SqlError(sqlstate::kQueryCanceled, "timeout"));
+          EXPECT_EQ(state_of([&] { replica().storage().pool().read(leaf_); }), "57014");
+        })
+        .get();
+  }
+  void expect_right_after(int loans) {
+    const Lsn borrowed = replica().storage().pool().write(leaf_).lsn();
+    EXPECT_EQ(borrowed, primary().storage().pool().write(leaf_).lsn());
+    EXPECT_EQ(read(0), Client(primary(), tree_).get(key_of(0, kPadding)));
+    EXPECT_EQ(loans_, loans);
+  }
+
+  PageId leaf_{};
+  std::atomic<int> loans_ = 0;
+};
+
+TEST_F(OneLeaf, IsBorrowedOnceHoweverFarTheBorrowerIsBehind) {
+  keep_changing();
+  auto reading = borrow_in_background();
+  lender_.answer();
+  catch_up();
+  reading.get();
+  expect_right_after(1);
+}
+
+TEST_F(OneLeaf, IsBorrowedOnceHoweverFarALenderIsBehindThatKeepsGoing) {
+  lender_.catches_up = true;
+  auto reading = borrow_in_background();
+  keep_changing();
+  const Lsn end = ship_log();
+  while (lender_.awaited_by_replay.value() == 0 && !replica().wait_published(end, after(1ms))) {
+  }
+  EXPECT_LT(replica().published(), end);
+  lender_.answer();
+  catch_up();
+  reading.get();
+  expect_right_after(1);
+}
+
+TEST_F(OneLeaf, HoldsUpNoReplayForALenderThatIsStuck) {
+  auto reading = borrow_in_background();
+  keep_changing();
+  catch_up();
+  lender_.answer();
+  reading.get();
+  expect_right_after(2);
+}
+
+TEST_F(OneLeaf, StillArrivesAfterAWaiterHasTimedOut) {
+  ask_and_time_out();
+  set(0, "changed");
+  catch_up();
+  lender_.answer();
+  expect_right_after(1);
+}
+
+TEST_F(OneLeaf, EntersThePoolThoughNobodyWaitsAnyLonger) {
+  keep_changing();
+  ask_and_time_out();
+  lender_.answer();
+  keep_changing();
+  catch_up();
+  EXPECT_TRUE(replica().storage().pool().is_cached(leaf_));
+  expect_right_after(1);
 }
 
 TEST_F(Borrowing, PagesAndTokensOfAnotherHistoryAreRefused) {

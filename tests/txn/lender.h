@@ -7,6 +7,7 @@
 #include "support/fuzzing.h"
 #include "tree/excerpt.h"
 #include "tree/leaf_part.h"
+#include "tree/page_map.h"
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -39,6 +40,10 @@ class Lender final : public pages::PageSource {
     asked_.advance(asked_.value() + 1);
   }
   std::uint64_t round_trips() const { return asked_.value(); }
+  bool is_coming(const Loan&) const override {
+    awaited_by_replay.advance(1);
+    return catches_up;
+  }
   Lsn oldest_needed_log() const override { return needed_log; }
   Lsn pace_limit() const override { return Lsn{UINT64_MAX}; }
 
@@ -69,11 +74,24 @@ class Lender final : public pages::PageSource {
     }
   }
 
+  // As a lender does that has saved more log than it has replayed.
+  void let_held_reflect(const pages::LogPoint& point) {
+    between_loans([&] {
+      for (const auto& loan : held_) {
+        loan->reflects = point;
+      }
+    });
+  }
+
   std::atomic<Lsn> needed_log{Lsn{UINT64_MAX}};
+  std::atomic<bool> forgets_freed_pages = false;  // As one does that has copied its shards since.
+  std::atomic<bool> catches_up = false;
+  mutable runtime::Watermark awaited_by_replay;
   std::function<void(const Loan&)> before_lending = [](const Loan&) {};
 
  private:
-  static void fill(Store& store, Loan& loan) {
+  void fill(Store& store, Loan& loan) const {
+    constexpr PageId kNeverUsed{60000};
     Lsn newest{};
     const pages::OnlyKey key = pages::key_wished_by(loan.wish);
     const auto add = [&](PageId id) {
@@ -86,8 +104,11 @@ class Lender final : public pages::PageSource {
       }
       newest = std::max(newest, *position);
     };
-    add(loan.page);
+    const bool is_forgotten = forgets_freed_pages && !pages::is_version_page(loan.page) &&
+                              !tree::is_allocated(store.forest(), loan.page);
+    add(is_forgotten ? kNeverUsed : loan.page);
     std::ranges::for_each(loan.more_pages, add);
+    newest = newest == Lsn{} ? store.log().saved() : newest;
     loan.reflects = pages::point_at(store.log(), newest);
     loan.proof = store.log().mark_at(std::max(newest, std::min(loan.saved, store.log().saved())));
   }

@@ -96,6 +96,30 @@ TEST_F(UnreadInsertTest, ALeafMayBeWantedMeanwhile) {
   expect_scan(primary());
 }
 
+// A borrower may have replayed the insert already, and asks for an excerpt that has it.
+TEST_F(UnreadInsertTest, NoLeafPassesThePoolByWithoutOneThatIsLogged) {
+  pages::BufferPool& pool = primary().storage().pool();
+  PageId leaf{};
+  int logged = 0;
+  std::string inserted;
+  const ScheduleHook hook("unread_leaf.logged", [&] {
+    ++logged;
+    io::Reads reads = pool.bypass().start_reading(
+        {&leaf, 1}, [&](std::size_t, std::string_view, std::string_view changes) {
+          EXPECT_NE(changes.find(inserted), std::string_view::npos);
+        });
+    pool.wait(reads);
+  });
+  Client client(primary(), tree_);
+  for (std::uint64_t each = 0; each < kFirstKeys; each += 200) {
+    leaf = leaf_of(primary(), each * kKeysApart + 1);
+    inserted = key(each * kKeysApart + 1);
+    add(client, each * kKeysApart + 1);
+  }
+  client.commit();
+  EXPECT_GT(logged, 5);
+}
+
 // Writing a leaf empties its queue. So a copy that was loaded just too early would lose the insert.
 TEST_F(UnreadInsertTest, AStalledWriterLosesNothingToAMerge) {
   pages::BufferPool& pool = primary().storage().pool();

@@ -414,6 +414,7 @@ void PageService::tend(txn::Store& store, const std::stop_token& stop) {
     } else if (keeping_ == Keeping::kShards) {
       attempt([&] { step = obey_placement(store, stop) ? Duration::zero() : step; });
     }
+    store.storage().borrower().finish_lingering();
     attempt([&] { repair_lost_pages(store.storage(), last_repair, stop); });
     for (const PageId page : store.storage().holdings().lost_pages()) {
       store.storage().borrower().look_again(page);
