@@ -12,6 +12,7 @@ from deployment import Deployment
 from driver.processes import ROOT
 from harness import LocalCluster
 from log_devices import devices_to_try
+from small_disks import roomy_cluster
 
 
 def pytest_addoption(parser):
@@ -94,6 +95,13 @@ def start_cluster(build, tmp_path, faulty_device):
 def standalone(start_cluster):
     """One node, with no etcd."""
     return start_cluster(replicas=0)
+
+
+@pytest.fixture
+def roomy_node(start_cluster):
+    """The same on a disk of its own, as moves and temporary files need a share of it free."""
+    with roomy_cluster(start_cluster) as node:
+        yield node
 
 
 @pytest.fixture

@@ -110,3 +110,16 @@ def small_node(start_cluster):
         yield cluster, folder
     finally:
         cluster.restarted[-1].kill()
+
+
+@contextlib.contextmanager
+def roomy_cluster(start_cluster, replicas=0, **options):
+    """For a test that needs ample room, whatever this machine has. A killed node starts again."""
+    cluster = start_cluster(replicas=replicas, **options)
+    try:
+        for node in reversed(range(replicas + 1)):
+            move_to_small_disk(cluster, node, RUN_THRICE, ROOMY_MEGABYTES)
+        yield cluster
+    finally:
+        for process in cluster.restarted:
+            process.kill()

@@ -6,11 +6,17 @@ import psycopg
 import pytest
 from harness import wait_until
 from oracle import postgres_session
-from small_disks import filled, move_to_small_disk, needs_own_mounts
+from small_disks import filled, move_to_small_disk, needs_own_mounts, roomy_cluster
 from test_definitions_across_releases import change_program
 from test_dumping_postgresql import conninfo
 
 WIDE = "repeat(md5(g::text), 30)"
+
+
+@pytest.fixture
+def roomy_three(start_cluster):
+    with roomy_cluster(start_cluster, replicas=2) as cluster:
+        yield cluster
 
 
 def share_apart(node, table):
@@ -18,18 +24,19 @@ def share_apart(node, table):
         f"SELECT 1 - pg_relation_size('{table}')::float8 / pg_table_size('{table}')")[0][0]
 
 
-def test_only_a_large_table_with_narrow_columns_gives_up_its_wide_values(standalone):
+@needs_own_mounts
+def test_only_a_large_table_with_narrow_columns_gives_up_its_wide_values(roomy_node):
     """The first 64 MB are left to the background."""
     for table, columns, values, rows in (
             ("mixed", "n int, body text", f"g, {WIDE}", 140_000),
             ("small", "n int, body text", f"g, {WIDE}", 30_000),
             ("all_wide", "body text", WIDE, 90_000)):
-        standalone.psql(f"CREATE TABLE {table} (id int PRIMARY KEY, {columns});"
+        roomy_node.psql(f"CREATE TABLE {table} (id int PRIMARY KEY, {columns});"
                         f"INSERT INTO {table} SELECT g, {values} FROM generate_series(1, {rows}) g")
-        assert standalone.rows(
+        assert roomy_node.rows(
             f"SELECT count(*) FROM {table} t (g) WHERE body = {WIDE}") == [(rows,)]
-    assert share_apart(standalone, "mixed") > 0.4
-    assert max(share_apart(standalone, "small"), share_apart(standalone, "all_wide")) < 0.01
+    assert share_apart(roomy_node, "mixed") > 0.4
+    assert max(share_apart(roomy_node, "small"), share_apart(roomy_node, "all_wide")) < 0.01
 
 
 def test_a_dump_keeps_the_settings_and_a_restore_obeys_them(start_cluster, tmp_path, baton):
@@ -52,10 +59,12 @@ def test_a_dump_keeps_the_settings_and_a_restore_obeys_them(start_cluster, tmp_p
 
 
 @pytest.mark.sanitize
-def test_existing_rows_move_unnoticed_through_a_failover(cluster):
+@needs_own_mounts
+def test_existing_rows_move_unnoticed_through_a_failover(roomy_three):
     def moved():
         return dict(cluster.rows("SELECT name, value FROM baton_counters"))["rows_moved_apart"]
 
+    cluster = roomy_three
     cluster.psql(f"""
         CREATE TABLE t (id int PRIMARY KEY, n int, body text);
         INSERT INTO t SELECT g, g, {WIDE} FROM generate_series(1, 8000) g;
@@ -70,26 +79,26 @@ def test_existing_rows_move_unnoticed_through_a_failover(cluster):
         cluster.psql("ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
         wait_until(lambda: share_apart(cluster, "t") > 0.3, "the values are copied")
         assert moved() == 0 and cluster.rows(same) == before
-        cluster.kill(primary := cluster.primary())
+        cluster.kill(cluster.primary())
         old.close()
-    cluster.start_node(primary)
     cluster.wait_until_all_serve()
     wait_until(lambda: cluster.rows(same) == before and share_apart(cluster, "t") > 0.9,
                "the new primary has moved them, and merged the leaves")
     assert cluster.rows(same) == before
 
 
-def test_a_move_refuses_nobody_a_lock(standalone):
-    standalone.psql(f"""CREATE TABLE t (id int PRIMARY KEY, body text);
+@needs_own_mounts
+def test_a_move_refuses_nobody_a_lock(roomy_node):
+    roomy_node.psql(f"""CREATE TABLE t (id int PRIMARY KEY, body text);
                         ALTER TABLE t ALTER body SET STORAGE MAIN;
                         INSERT INTO t SELECT g, {WIDE} FROM generate_series(1, 20000) g""")
-    with standalone.connect() as session:
+    with roomy_node.connect() as session:
         session.execute("ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
 
         def has_moved():
             for _ in range(20):
                 session.execute("BEGIN; LOCK TABLE t IN SHARE MODE NOWAIT; ROLLBACK")
-            return share_apart(standalone, "t") > 0.7
+            return share_apart(roomy_node, "t") > 0.7
         wait_until(has_moved, "the values lie apart")
 
 

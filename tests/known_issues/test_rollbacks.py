@@ -1,6 +1,7 @@
 """A waiter gets its lock before a large rollback has done most of its work."""
 
 from expected import bug, known_issue
+from small_disks import needs_own_mounts
 from waiting import outcome, send, until_waiting
 
 POSITION = "SELECT pg_current_wal_lsn() - '0/0'"
@@ -27,20 +28,22 @@ def share_undone_before_the_waiter(node, work, rollback):
         return (passed - before) / (position() - before)
 
 
+@needs_own_mounts
 @known_issue("A schema change that is cancelled or rolled back keeps its table locks until all of "
              "its transaction is undone")
-def test_a_schema_change_frees_its_table_first(standalone):
+def test_a_schema_change_frees_its_table_first(roomy_node):
     share = share_undone_before_the_waiter(
-        standalone, "UPDATE big SET n = -n; ALTER TABLE wanted ADD note text", "ROLLBACK")
+        roomy_node, "UPDATE big SET n = -n; ALTER TABLE wanted ADD note text", "ROLLBACK")
     with bug():
         assert share < 0.5
 
 
+@needs_own_mounts
 @known_issue("A rollback to a savepoint keeps its locks from `FOR UPDATE` until all of it is "
              "undone")
-def test_a_rollback_to_a_savepoint_frees_its_rows_first(standalone):
+def test_a_rollback_to_a_savepoint_frees_its_rows_first(roomy_node):
     share = share_undone_before_the_waiter(
-        standalone, "SAVEPOINT s; SELECT FROM wanted FOR UPDATE; UPDATE big SET n = -n",
+        roomy_node, "SAVEPOINT s; SELECT FROM wanted FOR UPDATE; UPDATE big SET n = -n",
         "ROLLBACK TO s")
     with bug():
         assert share < 0.5
