@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/parallel.h"
-#include "cli/client/connection.h"
+#include "cli/client/tool_session.h"
 #include "cli/comparison.h"
 
 namespace baton::cli {
@@ -51,6 +51,7 @@ std::vector<CheckStep> steps_for_disk(std::size_t jobs) {
 
 void show_progress(const CheckOptions& options, const Address& address) try {
   Connection watcher(options.conninfo, address, kConnectLimit);
+  use_tool_settings(watcher);
   watcher.query(kOnlyBuiltIns);
   for (const Row& row : watcher.query(R"(
       SELECT concat_ws(' of ', phase, relid), floor(100 * sum(done) / sum(total)),
@@ -68,9 +69,7 @@ bool check_node(const CheckOptions& options, const CheckedNode& node) {
   std::vector<std::optional<Connection>> sessions(options.jobs);
   const auto session = [&](std::size_t worker) -> Connection& {
     if (!sessions[worker]) {
-      sessions[worker] = node.connect(options.conninfo);
-      // An index's function may need the usual path, so the steps name each schema instead.
-      sessions[worker]->query("RESET search_path");
+      sessions[worker] = node.connect_for_indexes(options.conninfo);
     }
     return *sessions[worker];
   };
@@ -121,6 +120,7 @@ bool check_node(const CheckOptions& options, const CheckedNode& node) {
 
 void check(const CheckOptions& options) {
   Connection first(options.conninfo);
+  use_tool_settings(first);
   first.query(kOnlyBuiltIns);
   std::vector<CheckedNode> nodes;
   for (const Row& node : first.query("SELECT host, port FROM baton_nodes WHERE role <> 'pages'")) {

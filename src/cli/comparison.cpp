@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "cli/client/tool_session.h"
 
 namespace baton::cli {
 namespace {
@@ -249,9 +250,15 @@ class Comparison {
 
 }  // namespace
 
-Connection CheckedNode::connect(const std::string& conninfo) const {
+Connection CheckedNode::connect_for_indexes(const std::string& conninfo) const {
   Connection session(conninfo, address, std::chrono::seconds(10));
   session.set_patience(std::chrono::days(7));
+  use_tool_settings(session);
+  return session;
+}
+
+Connection CheckedNode::connect(const std::string& conninfo) const {
+  Connection session = connect_for_indexes(conninfo);
   session.query(kOnlyBuiltIns);
   return session;
 }

@@ -18,6 +18,8 @@ inline constexpr const char* kOnlyBuiltIns = "SET search_path = ''";
 struct CheckedNode {
   // For steps that say nothing until they have finished. It has run kOnlyBuiltIns.
   Connection connect(const std::string& conninfo) const;
+  // The same, but an index's function gets its owner's search path. Each name needs its schema.
+  Connection connect_for_indexes(const std::string& conninfo) const;
 
   Address address;
   bool is_sound = false;

@@ -90,3 +90,16 @@ def test_so_do_an_empty_one_and_a_materialized_view(standalone, target, choose):
     choose("-t", "history", "-t", "lookups", "-t", "recent")
     assert target.rows("""SELECT relname FROM pg_class WHERE reloptions = '{row_order=insertion}'
                           ORDER BY 1""") == [("history",), ("recent",)]
+
+
+def test_a_restore_keeps_the_order_that_a_table_took_by_itself(standalone, start_cluster, tmp_path):
+    standalone.psql("CREATE DOMAIN reference AS uuid")
+    for table, key in ("of_domain", "reference"), ("retyped", "uuid"):
+        standalone.psql(f"CREATE TABLE {table} (id {key} PRIMARY KEY, at timestamptz);"
+                        f"CREATE INDEX ON {table} (at)")
+    standalone.psql("ALTER TABLE retyped ALTER id TYPE text")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    target.run(target.program, "restore", "-f", tmp_path / "dump")
+    assert target.rows("""SELECT relname FROM pg_class WHERE reloptions = '{row_order=insertion}'
+                          ORDER BY 1""") == [("of_domain",), ("retyped",)]

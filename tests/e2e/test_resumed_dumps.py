@@ -288,3 +288,17 @@ def test_a_slow_one_that_is_taken_over_writes_no_part(source, start_cluster, tmp
     assert "another dump has taken" in refusal or "not empty" in refusal
     assert times_of(folder, parts_in(folder)) == before and not list(folder.glob("resume-*"))
     assert restored(start_cluster, folder) == source.rows(DIGEST)
+
+
+@pytest.mark.parametrize("resumer",
+                         [[], ["-d", "user=nightly password=secret", "--resume-within=0"]],
+                         ids=["another role", "with no time to resume"])
+def test_whoever_finishes_it_lets_its_snapshot_go(lone, tmp_path, monkeypatch, resumer):
+    lone.psql("CREATE USER nightly PASSWORD 'secret' IN ROLE pg_read_all_data, pg_keep_snapshots")
+    as_nightly = lone.env() | {"PGUSER": "nightly", "PGPASSWORD": "secret"}
+    with monkeypatch.context() as patch:
+        patch.setattr(lone, "env", lambda: as_nightly)
+        interrupt(lone, tmp_path / "dump")
+    assert lone.rows("SELECT owner FROM baton_snapshots") == [("nightly",)]
+    lone.run(lone.program, "dump", "-f", tmp_path / "dump", "--resume", *resumer)
+    assert lone.rows(KEPT) == []

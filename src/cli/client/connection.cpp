@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -121,6 +122,16 @@ Connection::Connection(const std::string& conninfo, const Address& address,
                            {"connect_timeout", std::to_string(patience.count()).c_str()}}),
                   PQfinish),
       patience_(patience) {}
+
+bool Connection::has_option(const std::string& setting) const {
+  return std::ranges::any_of(
+      std::vector<std::string>(absl::StrSplit(PQoptions(connection_.get()), ' ')),
+      [&](const std::string& word) {
+        return std::ranges::any_of(std::array{"", "-c", "--"}, [&](const char* flag) {
+          return absl::StartsWithIgnoreCase(word, flag + setting + "=");
+        });
+      });
+}
 
 // The kernel of a node that hangs goes on answering keepalives, so only silence gives it away.
 void Connection::await_input() {

@@ -70,6 +70,9 @@ class Connection {
   std::string begin_and_export_snapshot(const std::string& imported = {});
   void begin_in_snapshot(const std::string& token);
 
+  // Whether the `options` of the connection string, or PGOPTIONS, give that setting.
+  bool has_option(const std::string& setting) const;
+
   Address address() const;
   // Every address that the connection string named, connected or not.
   std::vector<Address> listed_addresses() const;

@@ -244,11 +244,9 @@ class SchemaReader {
     if (server_of(connection_) == Server::kBaton) {
       for (const Row& row : connection_.query(R"(
           SELECT indrelid FROM pg_catalog.pg_index
-          JOIN pg_catalog.pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
           JOIN pg_catalog.pg_class i ON i.oid = indexrelid
           JOIN pg_catalog.pg_class t ON t.oid = indrelid
-          WHERE indisprimary AND indimmediate AND indisvalid AND indnkeyatts = 1
-            AND atttypid = 'pg_catalog.uuid'::pg_catalog.regtype
+          WHERE indisprimary AND indimmediate AND indisvalid
             AND i.relfilenode NOT IN (0, t.relfilenode))")) {
         row_orders_.try_emplace(to_oid(row[0]), quote_literal("insertion"));
       }

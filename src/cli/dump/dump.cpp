@@ -47,22 +47,6 @@ Connection connect_coordinator(const std::string& conninfo) {
   }
 }
 
-// A later release may hold kinds of objects that this one would leave out without a word.
-void require_known_release(Connection& coordinator) {
-  const auto numbers = [](const std::string& release) {
-    return std::pair(std::stoi(release), std::stoi(release.substr(release.find('.') + 1)));
-  };
-  constexpr std::string_view kBefore = "(Baton ";
-  const std::string version = coordinator.query_row("SHOW server_version")[0];
-  if (const std::size_t at = version.find(kBefore);
-      at != std::string::npos &&
-      numbers(version.substr(at + kBefore.size())) > numbers(BATON_VERSION)) {
-    throw std::runtime_error(fmt::format(
-        "the server is {}, and this command is of release {}: dump with the server's release",
-        version, BATON_VERSION));
-  }
-}
-
 // The nodes that the workers are spread over. The primary is one only if there is no other.
 std::vector<Address> find_sources(Connection& coordinator, Server server, bool discover) {
   if (server == Server::kPostgres) {  // Which shares a snapshot with no other server.
@@ -226,7 +210,8 @@ class DumpRun {
       : options_(options), coordinator_(connect_coordinator(options.conninfo)) {
     coordinator_.set_patience(options.planning_patience());
     use_dump_settings(coordinator_);
-    require_known_release(coordinator_);
+    // A later release may hold kinds of objects that this one would leave out without a word.
+    require_release(coordinator_, OtherRelease::kEarlier, "dump");
     reading_ = {.exporter = coordinator_.address(), .server = server_of(coordinator_)};
     reading_.sources = find_sources(coordinator_, reading_.server, options.discover);
   }
@@ -267,7 +252,9 @@ class DumpRun {
       throw std::runtime_error(fmt::format(
           "the dump's snapshot cannot be read, so it is not resumed: {}", error.what()));
     }
-    keep_snapshot(plan.manifest.id);
+    if (!keep_snapshot(plan.manifest.id)) {
+      keeper_.emplace(options_, reading_, plan.manifest.id);  // To let it go at the end.
+    }
     finish(plan.manifest, record, record.read_finished());
   }
 
@@ -285,10 +272,11 @@ class DumpRun {
     std::string obstacle = "PostgreSQL keeps no snapshot";
     try {
       if (reading_.server == Server::kBaton) {
-        keeper_.emplace(options_, reading_, id);
+        keeper_.emplace(options_, reading_, id).hold();
         return true;
       }
     } catch (const ClientError& error) {
+      keeper_.reset();
       obstacle = error.sqlstate == "42883" ? "this release keeps no snapshot" : error.what();
     }
     fmt::print(stderr, "note: if this dump is interrupted, it cannot be resumed: {}\n", obstacle);

@@ -84,6 +84,7 @@ class PrivilegeReader {
 
   void read_roles() {
     const bool is_superuser = connection_.query_row("SHOW is_superuser")[0] == "on";
+    bool has_logins = false;
     for (const Row& row : connection_.query(fmt::format(
              "SELECT oid, rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, "
              "rolreplication, rolbypassrls, rolconnlimit, rolvaliduntil, rolpassword "
@@ -102,6 +103,10 @@ class PrivilegeReader {
       sql += is_superuser && !row[11].empty() ? " PASSWORD " + quote_literal(row[11]) : "";
       places_[row[0]] = roles_.size();
       roles_.push_back({row[1], sql});
+      has_logins = has_logins || row[6] == "t";
+    }
+    if (has_logins && !is_superuser) {
+      fmt::print(stderr, "note: only a superuser's dump has the roles' passwords\n");
     }
   }
 

@@ -85,16 +85,13 @@ std::set<std::string> tables_that_name_relations(Connection& connection) {
   return tables;
 }
 
-// The names in a body are looked up where the owner of the table or domain would look, and then
-// where the restorer would.
-void use_owners_path(Connection& connection, const Object& object) {
-  connection.query(fmt::format(
-      "SELECT set_config('baton_restore.search_path', concat_ws(', ', ("
-      "SELECT nullif(substr(setting, 13), '') FROM pg_roles r, unnest(rolconfig) setting "
-      "WHERE setting LIKE 'search\\_path=%' AND r.oid = ("
-      "SELECT typowner FROM pg_type WHERE oid = to_regtype({}))), "
-      "(SELECT nullif(reset_val, '') FROM pg_settings WHERE name = 'search_path')), true)",
-      quote_literal(quote_identifier(object.schema) + "." + quote_identifier(object.name))));
+// From now on, the server looks a body's names up where the owner of the table or domain would
+// look, and then where the restorer would.
+void use_owners_paths(Connection& connection) {
+  connection.query(
+      "SELECT set_config('baton_restore.search_path', "
+      "coalesce(nullif(reset_val, ''), 'pg_catalog'), true) "
+      "FROM pg_settings WHERE name = 'search_path'");
 }
 
 // The others were the first superuser's.
@@ -140,6 +137,10 @@ class Loader {
                 }),
         server_(server_of(connection(0))),
         misfits_(server_, manifest.may_have_misfits()) {
+    if (std::ranges::any_of(plan_.objects, makes_routine)) {
+      // An earlier release would not give the functions their owners' paths.
+      require_release(connection(0), OtherRelease::kLater, "restore");
+    }
     if (server_ == Server::kPostgres) {
       refuse_waiting_values(manifest.definitions);
       for (Steps* steps : {&plan_.objects, &plan_.last}) {
@@ -202,11 +203,11 @@ class Loader {
     const Definer::Notes notes = RestoreRecord::read(session);
     RestoreRecord::drop(session);
     use_own_settings(session);
+    use_owners_paths(session);
     const auto load_the_rest = [&] {
       for (const Part& part : manifest_.parts) {
         if (!notes.contains(part.file)) {
           Progress progress("loading", 1);
-          use_owners_path(session, qualified_names(part.table).at(0));
           load(session, part, progress);
           progress.finish_part();
         }
@@ -217,7 +218,6 @@ class Loader {
     // No policy hid rows from the first superuser, so one that binds its heir must give an error.
     const auto turn_to = [&](const Step& step) {
       const Object subject = qualified_names(step.sql).at(0);
-      use_owners_path(session, subject);
       session.query(is_superuser || owned.contains(subject) ? "SET LOCAL row_security TO DEFAULT"
                                                             : "SET LOCAL row_security = off");
     };

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "cli/client/connection.h"
+#include <fmt/core.h>
+
+#include "cli/client/tool_session.h"
 
 namespace baton::cli {
 
@@ -11,17 +13,36 @@ inline Server server_of(Connection& connection) {
   return version.find("Baton") != std::string::npos ? Server::kBaton : Server::kPostgres;
 }
 
+enum class OtherRelease : std::uint8_t { kEarlier, kLater };
+
+// Throws if the server is Baton, and neither of this command's release nor of an `allowed` one.
+inline void require_release(Connection& connection, OtherRelease allowed, std::string_view verb) {
+  const auto numbers = [](const std::string& release) {
+    return std::pair(std::stoi(release), std::stoi(release.substr(release.find('.') + 1)));
+  };
+  constexpr std::string_view kBefore = "(Baton ";
+  const std::string version = connection.query_row("SHOW server_version")[0];
+  const std::size_t at = version.find(kBefore);
+  if (at == std::string::npos) {
+    return;
+  }
+  const auto order = numbers(version.substr(at + kBefore.size())) <=> numbers(BATON_VERSION);
+  if (allowed == OtherRelease::kEarlier ? std::is_gt(order) : std::is_lt(order)) {
+    throw std::runtime_error(fmt::format(
+        "the server is {}, and this command is of release {}: {} with the server's release",
+        version, BATON_VERSION, verb));
+  }
+}
+
 // Makes the text of values and definitions mean the same in the session that dumps them and the
 // one that restores them, whatever defaults the user or the servers have. With row security off, a
 // policy gives an error in place of fewer rows.
 inline void use_dump_settings(Connection& connection) {
+  use_tool_settings(connection);
   connection.query(
       "SET search_path = ''; SET DateStyle = 'ISO, MDY'; SET IntervalStyle = 'postgres';"
       "SET TimeZone = 'UTC'; SET extra_float_digits = 3; SET standard_conforming_strings = on;"
-      "SET statement_timeout = 0; SET lock_timeout = 0;"
-      "SET idle_in_transaction_session_timeout = 0; SET row_security = off;"
-      "SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings "
-      "WHERE name IN ('transaction_timeout', 'idle_session_timeout')");
+      "SET row_security = off");
 }
 
 inline void use_restore_settings(Connection& connection) {

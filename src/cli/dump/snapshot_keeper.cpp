@@ -15,7 +15,9 @@ constexpr int kRenewalsInALifetime = 8;
 
 SnapshotKeeper::SnapshotKeeper(const DumpOptions& options, Reading reading,
                                const std::string& dump_id)
-    : options_(options), reading_(std::move(reading)), name_(quote_literal("dump-" + dump_id)) {
+    : options_(options), reading_(std::move(reading)), name_(quote_literal("dump-" + dump_id)) {}
+
+void SnapshotKeeper::hold() {
   keep();
   renewer_ = std::jthread([this](const std::stop_token& stop) { keep_renewing(stop); });
 }
@@ -31,15 +33,39 @@ void SnapshotKeeper::keep(const std::string& also) const {
     try {
       Connection session(options_.conninfo, node, std::chrono::seconds(options_.patience_seconds));
       use_dump_settings(session);
-      session.begin_in_snapshot(reading_.snapshot);
-      session.query(fmt::format("SELECT pg_catalog.baton_keep_snapshot({}, '{} seconds'); {}",
-                                name_, options_.resume_within_seconds, also));
+      keep_in(session, also);
       return;
     } catch (const ClientError& error) {
       if (!error.blames_node() || &node == &nodes.back()) {
         throw;
       }
     }
+  }
+}
+
+// Only the role that has kept a name can renew it, and another may have resumed the dump.
+void SnapshotKeeper::keep_in(Connection& session, const std::string& also) const {
+  constexpr int kSecondsToLetGo = 60;
+  const std::string sql = fmt::format(
+      "SELECT pg_catalog.baton_keep_snapshot({}, '{} seconds'); {}", name_,
+      options_.resume_within_seconds != 0 ? options_.resume_within_seconds : kSecondsToLetGo, also);
+  try {
+    session.begin_in_snapshot(reading_.snapshot);
+    session.query(sql);
+  } catch (const ClientError& error) {
+    if (error.sqlstate != "42710" && error.sqlstate != "42501") {
+      throw;
+    }
+    session.query("ROLLBACK");
+    const std::vector<Row> owner =
+        session.query("SELECT owner FROM pg_catalog.baton_snapshots WHERE name = " + name_ +
+                      " AND pg_catalog.pg_has_role(owner, 'MEMBER')");
+    if (owner.empty()) {
+      throw;
+    }
+    session.query("SET ROLE " + quote_identifier(owner[0][0]));
+    session.begin_in_snapshot(reading_.snapshot);
+    session.query(sql);
   }
 }
 

@@ -13,8 +13,11 @@ namespace baton::cli {
 
 class SnapshotKeeper {
  public:
-  // Throws ClientError if it cannot be kept. The options must outlive this.
+  // The options must outlive this.
   SnapshotKeeper(const DumpOptions& options, Reading reading, const std::string& dump_id);
+
+  // Keeps it, and goes on renewing it. Throws ClientError if it cannot be kept.
+  void hold();
 
   // Lets the snapshot go. A failure is only a warning, since it expires by itself.
   void release();
@@ -22,6 +25,7 @@ class SnapshotKeeper {
  private:
   // On the first node that can. Then runs `also` in the same session.
   void keep(const std::string& also = "") const;
+  void keep_in(Connection& session, const std::string& also) const;
   void keep_renewing(const std::stop_token& stop) const;
 
   const DumpOptions& options_;

@@ -21,6 +21,12 @@ class Findings {
     }
   }
 
+  bool is_empty() const { return count_ == 0; }
+  void clear() {
+    count_ = 0;
+    listed_.clear();
+  }
+
   std::vector<std::string> list() && {
     if (count_ > kMostListed) {
       listed_.push_back(fmt::format("and {} more", count_ - kMostListed));

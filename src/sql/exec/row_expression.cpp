@@ -34,7 +34,9 @@ class CompiledExpression final : public catalog::RowExpression {
       return compute(row, arena);
     }
     Value value;
-    context_.host_as<UpkeepHost>().run_as_owner(maintained_, [&] { value = compute(row, arena); });
+    const auto work = [&] { value = compute(row, arena); };
+    auto& host = context_.host_as<UpkeepHost>();
+    for_index_ ? host.run_as_owner_of_key(maintained_, work) : host.run_as_owner(maintained_, work);
     return value;
   }
 

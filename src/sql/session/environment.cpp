@@ -12,6 +12,7 @@
 #include "sql/exec/key_overflow.h"
 #include "sql/session/access/row_security.h"
 #include "sql/session/old_releases/upgrade.h"
+#include "sql/session/settings/owners_settings.h"
 #include "types/scan.h"
 
 namespace baton::sql {
@@ -96,13 +97,6 @@ exec::KeySettings key_settings_in(const Settings& settings) {
   return {text("search_path"), text("TimeZone"), text("DateStyle")};
 }
 
-bool can_change_a_result(std::string_view name) {
-  const SettingDefinition* known = find_setting(name);
-  return known == nullptr ? !absl::StartsWithIgnoreCase(std::string(name), "baton_restore.")
-                          : known->name == "TimeZone" || known->name == "DateStyle" ||
-                                known->name == "extra_float_digits";
-}
-
 std::string on_or_off(bool value) { return value ? "on" : "off"; }
 
 }  // namespace
@@ -140,41 +134,56 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
   apply_settings();
 }
 
-SettingsPtr Environment::with_owners_settings(SettingsPtr own, catalog::Oid relation) const {
-  const catalog::Rights& rights = identity.rights();
-  const catalog::Authority* owner = rights.find(rights.access(relation).owner);
-  if (owner == nullptr) {
+// A restore needs settings of its own for its statements, so there only the client's count as
+// chosen. It says when functions may have a path, and gives the restorer's apart.
+SettingsPtr Environment::with_owners_settings(SettingsPtr own, catalog::Oid relation,
+                                              bool is_for_key) const {
+  const bool is_restore = own->find("baton.restoring") == "on";
+  const catalog::Table* table = identity.newest().find_table(relation);
+  if (table == nullptr || catalogs.acting_for() != catalog::kNoOid ||
+      !(is_restore || (is_for_key && !settings_for_others_ && identity.login().is_superuser()))) {
     return own;
   }
-  for (const auto& [name, text] : rights.settings_at_login(owner->role())) {
-    const auto is_it = [&name = name](const auto& chosen) {
-      return absl::EqualsIgnoreCase(chosen.first, std::string(name));
-    };
-    if (can_change_a_result(name) && own->find(name) != text &&
-        std::ranges::none_of(clients_settings_, is_it)) {
-      own = own->with(name, text);
+  const catalog::Authority* owner =
+      identity.rights().find(Identity::role_for_upkeep(*table, identity.newest()));
+  const catalog::Role& caller = identity.login().role();
+  if (owner == nullptr || (!is_restore && owner->role().oid == caller.oid)) {
+    return own;
+  }
+  const auto is_chosen = [&](std::string_view name) {
+    return (!is_restore && has_set(name)) ||
+           std::ranges::any_of(clients_settings_, [&](const auto& chosen) {
+             return absl::EqualsIgnoreCase(chosen.first, std::string(name));
+           });
+  };
+  const OwnersSettings owners{engine.options.settings, identity.rights(), owner->role(), caller,
+                              is_chosen};
+  if (const auto callers = own->find(is_restore ? "baton_restore.search_path" : "search_path");
+      is_restore ? callers && !callers->empty() : !has_set("search_path")) {
+    if (const std::string path = owners.path_with(*callers); path != own->find("search_path")) {
+      own = own->with("search_path", path);
     }
   }
-  return own;
+  return owners.laid_over(std::move(own));
+}
+
+void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) {
+  run_in_upkeep(relation, false, work);
+}
+
+void Environment::run_as_owner_of_key(catalog::Oid relation, absl::FunctionRef<void()> work) {
+  run_in_upkeep(relation, true, work);
 }
 
 // One who replaces a function rebuilds others' indexes, and must not choose what their names mean.
-void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) {
+void Environment::run_in_upkeep(catalog::Oid relation, bool is_for_key,
+                                absl::FunctionRef<void()> work) {
   require_stack_for_call();
   refresh_identity();
   const absl::Cleanup end = [this, before = std::exchange(is_in_upkeep_, true)] {
     is_in_upkeep_ = before;
   };
-  // A restore needs an empty path for its own statements, and gives the functions' apart. A
-  // caller must not choose a definer's path that way.
-  SettingsPtr own = settings.current();
-  if (const auto path = own->find("baton_restore.search_path");
-      path && !path->empty() && catalogs.acting_for() == catalog::kNoOid) {
-    own = own->with("search_path", *path);
-  }
-  if (catalogs.acting_for() == catalog::kNoOid && own->find("baton.restoring") == "on") {
-    own = with_owners_settings(own, relation);
-  }
+  SettingsPtr own = with_owners_settings(settings.current(), relation, is_for_key);
   if (!authority().owns(relation)) {
     own = settings_for_others_
               ? settings_for_others_

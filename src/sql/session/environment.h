@@ -96,6 +96,7 @@ class Environment final : public system::Host,
   }
 
   void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) override;
+  void run_as_owner_of_key(catalog::Oid relation, absl::FunctionRef<void()> work) override;
   void run_for_key(absl::FunctionRef<void()> work) override;
   void run_under(const exec::KeySettings& chosen, absl::FunctionRef<void()> work) override;
   exec::KeySettings session_settings() const override;
@@ -221,9 +222,10 @@ class Environment final : public system::Host,
     return frame_->later_catalog() != nullptr ? *frame_->later_catalog()
                                               : *frame_->catalog(catalogs);
   }
-  // Adds what the relation's owner logs in with that can change a function's result, but for what
-  // this session's client has chosen.
-  SettingsPtr with_owners_settings(SettingsPtr own, catalog::Oid relation) const;
+  // They apply to all of a restore, and to the keys that a superuser works out for another role. A
+  // caller must not choose a definer's that way.
+  SettingsPtr with_owners_settings(SettingsPtr own, catalog::Oid relation, bool is_for_key) const;
+  void run_in_upkeep(catalog::Oid relation, bool is_for_key, absl::FunctionRef<void()> work);
   void assume(std::string_view name, std::optional<std::string_view> text, bool local);
 
   runtime::Task& task_ = runtime::Task::current();

@@ -93,6 +93,12 @@ SettingsPtr Settings::with(AssumedRoles roles) const {
   return next;
 }
 
+SettingsPtr Settings::without(std::string_view name) const {
+  auto next = std::make_shared<Settings>(*this);
+  next->changed_.erase(fold_name(name));
+  return next;
+}
+
 SettingsPtr Settings::for_subscription() const {
   auto next = std::make_shared<Settings>(*this);
   next->changed_["session_replication_role"] = "replica";

@@ -96,6 +96,7 @@ class Settings {
   // A name with a dot in it is the application's own, and takes any text.
   SettingsPtr with(std::string_view name, std::string_view text) const;
   SettingsPtr with(AssumedRoles roles) const;
+  SettingsPtr without(std::string_view name) const;  // For an application's own.
   // It reports version 16, since PostgreSQL's subscriber keeps `origin = none` from an older
   // server.
   SettingsPtr for_replication() const;
