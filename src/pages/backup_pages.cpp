@@ -39,8 +39,18 @@ BackupPages::BackupPages(Storage& storage, const PageSelection& selection)
         runtime::describe_thread("backup reader", runtime::Priority::kQueries);
       }) {}
 
+// A page whose stored copy is damaged counts as lost until a good one has come. It is still listed,
+// and is read through the cache.
 void BackupPages::require_shards() const {
+  using namespace std::chrono_literals;
   const Holdings& holdings = storage_.holdings();
+  const auto is_being_repaired = [&](PageId page) {
+    return covers(selection_.shards, page) && storage_.local().has(page);
+  };
+  for (const Deadline end = after(10s);
+       std::ranges::any_of(holdings.lost_pages(), is_being_repaired) && Clock::now() < end;) {
+    runtime::sleep_for(10ms);
+  }
   if (selection_.shards - (holdings.held() - holdings.with_holes()) != ShardSet::kNone ||
       storage_.has_spilled()) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "it lacks some of the pages");
