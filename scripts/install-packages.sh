@@ -19,7 +19,7 @@ test=(
   default-jdk-headless libpostgresql-jdbc-java pgbouncer python3-asyncpg sysbench
   etcd-client python3-psycopg2 python3-sqlalchemy
   python3-alembic python3-django curl git
-  prometheus-postgres-exporter
+  haproxy prometheus-postgres-exporter
   e2fsprogs iproute2 nftables # For the partitions and disk faults of tests/history/run_history.py.
 )
 lint=("${test[@]}" clang-format-19 clang-tidy-22 flake8 mypy shellcheck)
@@ -40,15 +40,22 @@ if [[ $1 == test || $1 == lint ]] && ! command -v npm >/dev/null; then
   wanted+=(nodejs npm)
 fi
 
-# Debian has no S3 server. Without one, the tests of buckets are skipped.
-seaweedfs=$(dirname "$(realpath "$0")")/../build-tools/seaweedfs
-if [[ $1 == test || $1 == lint ]] && [[ ! -x $seaweedfs/bin/weed ]]; then
-  if command -v micromamba >/dev/null; then
-    echo "Installing SeaweedFS"
-    micromamba create --quiet --yes --prefix "$seaweedfs" --channel conda-forge seaweedfs=4.18
+# Debian has neither an S3 server nor DuckDB.
+from_conda_forge() {
+  local folder program=$2 package=$3
+  folder=$(dirname "$(realpath "$0")")/../build-tools/$1
+  if [[ -x $folder/bin/$program ]]; then
+    return
+  elif command -v micromamba >/dev/null; then
+    echo "Installing $package"
+    micromamba create --quiet --yes --prefix "$folder" --channel conda-forge "$package"
   else
-    echo "Install micromamba, or put SeaweedFS's weed on PATH, to test S3." >&2
+    echo "Install micromamba, or put $program on PATH, for the tests that need it." >&2
   fi
+}
+if [[ $1 == test || $1 == lint ]]; then
+  from_conda_forge seaweedfs weed seaweedfs=4.18
+  from_conda_forge duckdb duckdb duckdb-cli
 fi
 
 if ! command -v apt-get >/dev/null; then

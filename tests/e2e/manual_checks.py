@@ -22,7 +22,8 @@ def anchors(page):
 def dead_links(pages):
     dead = []
     for page in pages:
-        for link in re.findall(r"\]\(([^): ]+)\)", re.sub(r"`[^`\n]*`", "", prose(page))):
+        for link in re.findall(r'\]\(([^): ]+)(?: "[^"]*")?\)',
+                               re.sub(r"`[^`\n]*`", "", prose(page))):
             name, _, anchor = link.partition("#")
             target = page.parent / name if name else page
             if not target.exists() or (anchor and anchor not in anchors(target)):

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+import sys
 
 import publishers
 import pytest
@@ -13,6 +14,7 @@ from manual_checks import check_examples
 start_postgres = publishers.start_postgres
 
 PAGE = ROOT / "docs/data-lake.md"
+DUCKDB = shutil.which("duckdb", path=ROOT / "build-tools/duckdb/bin") or "duckdb"
 
 
 @pytest.mark.parametrize("server", ["baton", "postgresql"])
@@ -34,9 +36,40 @@ def test_types_are_listed_as_the_files_have_them(standalone, start_postgres, tmp
     assert (tmp_path / "dump/000001.csv").read_text() == 'id,"a,""B",all_prices,s,code,twice\n'
 
 
-@pytest.mark.skipif(not shutil.which("duckdb"), reason="DuckDB is not installed")
 def test_duckdb_prints_what_the_manual_shows(standalone, tmp_path):
     check_examples(PAGE, ROOT, standalone, tmp_path)
     command, shown = re.search(r"\$ (duckdb .*)\n +(.*\n)", PAGE.read_text()).groups()
-    assert subprocess.run(command, shell=True, cwd=tmp_path, text=True, check=True,
-                          stdout=subprocess.PIPE).stdout == shown
+    assert subprocess.run(command.replace("duckdb", DUCKDB, 1), shell=True,
+                          cwd=tmp_path, text=True, check=True, stdout=subprocess.PIPE).stdout == shown
+
+
+AWKWARD = {
+    "quotes": ("""SELECT '{"a": "b"}'::jsonb AS "say ""x""\", '' AS empty, NULL::text AS none""",
+               "*", [['{"a": "b"}', "", None]]),
+    "a column that the folder names": ("SELECT date '2027-01-05' AS day", "day::text",
+                                       [["2027-01-05"]]),
+    "times before the year 1": (
+        "SELECT timestamptz '0001-01-01 00:00+01' AS a, date '0044-03-15 BC' AS b,"
+        "timestamp(3) '0002-01-01 10:00:00.5 BC' AS c", "epoch(a)::bigint, year(b), c::text",
+        [[-62135600400, -43, "0002-01-01 (BC) 10:00:00.5"]]),
+    "numbers that do not fit": (
+        'SELECT 0.00123::numeric(3,5) AS id, 1 AS "ID", \'NaN\'::numeric(18,2) AS unread',
+        "#1, #2", [["0.00123", 1]]),
+    "a large row": ("SELECT repeat('x', 3000000) AS pdf", "length(pdf)", [[3000000]]),
+    "values that look like rows": (
+        "SELECT n, repeat(E'1,a\\n', 50000) AS file FROM generate_series(1, 200) n",
+        "count(*), sum(length(file))::int", [[200, 40000000]]),
+}
+
+
+@pytest.mark.parametrize("rows, columns, expected", AWKWARD.values(), ids=AWKWARD)
+def test_the_views_read_awkward_values(standalone, tmp_path, rows, columns, expected):
+    folder = "day=2027-01-31"
+    standalone.psql(f"CREATE TABLE t AS {rows}")
+    standalone.run(standalone.program, "dump", "--format=csv", "-f", tmp_path / folder)
+    recipe = re.search(r"<<'END'\n(.*?)^END$", PAGE.read_text(), re.S | re.M)[1]
+    views = subprocess.check_output([sys.executable, "-", folder], input=recipe, text=True,
+                                    cwd=tmp_path)
+    answer = subprocess.check_output(
+        [DUCKDB, "-json", "-c", f"{views} SELECT {columns} FROM public.t"], cwd=tmp_path)
+    assert [list(row.values()) for row in json.loads(answer)] == expected
