@@ -17,7 +17,8 @@ using Kind = SplitRow::Kind;
 }
 
 // What text and CSV share. `Syntax` has a byte that starts a special run (a backslash or a quote),
-// skip() to pass such a run, and decode() for a field that had one.
+// skip() to pass such a run, check_run() to refuse it after what its field has before it, and
+// decode() for a field that had one.
 template <typename Syntax>
 class LineSplitter final : public Splitter {
  public:
@@ -51,7 +52,9 @@ class LineSplitter final : public Splitter {
         start = ++at;
         plain = true;
       } else if (*at == syntax_.opener) {
+        const char* const opened = at;
         at = syntax_.skip(at, end, last, row.inner_lines);
+        syntax_.check_run({start, opened}, {opened, at});
         plain = false;
       } else {
         ++at;
@@ -98,6 +101,8 @@ struct TextSyntax {
     }
     return end - at >= 2 ? at + 2 : end;
   }
+
+  static void check_run(std::string_view /*before*/, std::string_view /*run*/) {}
 
   // Takes up to `most` digits in `base`.
   static std::optional<char> take_code(std::string_view& text, int base, std::size_t most) {
@@ -168,6 +173,15 @@ struct CsvSyntax {
       throw_malformed("unterminated CSV quoted field");
     }
     return end;
+  }
+
+  // Two inch marks in unquoted fields would swallow every row between them.
+  void check_run(std::string_view before, std::string_view run) const {
+    if (!before.ends_with(opener) && before.find_first_not_of(" \t") != std::string_view::npos &&
+        run.find_first_of("\r\n") != std::string_view::npos) {
+      throw_malformed("a quote in the middle of a field is not closed on its line",
+                      "Put quotes around the whole field, and double those inside it.");
+    }
   }
 
   std::string_view decode(std::string_view raw, Arena& arena) const {

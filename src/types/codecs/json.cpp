@@ -16,7 +16,7 @@ Value read_jsonb(std::string_view input, Type type, Context& context) {
   if (type.typmod == json::kUnlimited && json::is_canonical(input)) {
     return Value::of_bytes(input);
   }
-  return Value::of_bytes(context.arena->copy(json::canonical(json::parse(input))));
+  return Value::of_bytes(context.arena->copy(json::canonical(input)));
 }
 
 Value read_binary_jsonb(std::string_view bytes, Type type, Context& context) {

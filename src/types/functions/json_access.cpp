@@ -131,7 +131,7 @@ void add_descriptions(Registry& registry, TypeId type) {
   const std::string prefix(type_info(type).name);
   registry.function(prefix + "_typeof", {type}, kText, [](const Call& call, Text document) {
     return json::kind_name(call.args[0].type.id == kJsonb ? Stored(document).kind()
-                                                          : json::parse(document).kind);
+                                                          : json::kind_of(document));
   });
   registry.function(prefix + "_array_length", {type}, kInt4, [](Text document) {
     std::size_t count = 0;

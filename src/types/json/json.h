@@ -49,11 +49,15 @@ Node parse(std::string_view text);
 // The same, but an array's elements go to `visit` one by one and are not kept, so kMaxNodes holds
 // for each. Returns the document's kind.
 Kind parse_elements(std::string_view text, absl::FunctionRef<void(Node&)> visit);
+// Of a valid document, by its first character.
+Kind kind_of(std::string_view text);
 // Checks only the syntax, since functions can build json of any depth and size.
 void validate(std::string_view text);
 
 // Throws if parse() would refuse the result.
 std::string canonical(const Node& node);
+// The same as canonical(parse(text)), but only one element of an array is a tree at a time.
+std::string canonical(std::string_view text);
 // Whether it is as canonical() prints values, and no deeper than any release has stored them.
 bool is_canonical(std::string_view text);
 std::string pretty(const Node& node);

@@ -16,8 +16,21 @@ namespace {
 
 constexpr std::size_t kNodesBetweenYields = 2048;
 
-template <unsigned kFlags, typename Handler>
-void read(rapidjson::MemoryStream& stream, Handler& handler) {
+// RapidJSON decodes escapes even to validate, and refuses half of a surrogate pair. The grammar
+// allows that, so this shows it another escape.
+struct StreamWithoutSurrogates : rapidjson::MemoryStream {
+  using MemoryStream::MemoryStream;
+
+  char Peek() const {
+    const char next = MemoryStream::Peek();
+    return (next == 'd' || next == 'D') && Tell() >= 2 && src_[-1] == 'u' && src_[-2] == '\\'
+               ? '1'
+               : next;
+  }
+};
+
+template <unsigned kFlags, typename Stream, typename Handler>
+void read(Stream& stream, Handler& handler) {
   const auto result = rapidjson::Reader().Parse < kFlags |
                       rapidjson::kParseNumbersAsStringsFlag > (stream, handler);
   if (result.IsError()) {
@@ -143,8 +156,27 @@ Kind parse_elements(std::string_view text, absl::FunctionRef<void(Node&)> visit)
   return TreeBuilder(text, visit).build().kind;
 }
 
+Kind kind_of(std::string_view text) {
+  take_while(text, is_space);
+  switch (text.empty() ? 'n' : text.front()) {
+    case '{':
+      return Kind::kObject;
+    case '[':
+      return Kind::kArray;
+    case '"':
+      return Kind::kString;
+    case 't':
+    case 'f':
+      return Kind::kBoolean;
+    case 'n':
+      return Kind::kNull;
+    default:
+      return Kind::kNumber;
+  }
+}
+
 void validate(std::string_view text) {
-  rapidjson::MemoryStream stream(text.data(), text.size());
+  StreamWithoutSurrogates stream(text.data(), text.size());
   Validator validator;
   read<rapidjson::kParseIterativeFlag>(stream, validator);
 }

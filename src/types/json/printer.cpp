@@ -146,6 +146,19 @@ std::string canonical(const Node& node) {
   return print(node, false);
 }
 
+std::string canonical(std::string_view text) {
+  if (kind_of(text) != Kind::kArray) {
+    return canonical(parse(text));
+  }
+  std::string out = "[";
+  std::size_t nodes = 1;
+  parse_elements(text, [&](const Node& element) {
+    measure(element, 1, nodes);
+    out.append(out.size() > 1 ? ", " : "").append(print(element, false));
+  });
+  return std::move(out) + "]";
+}
+
 std::string pretty(const Node& node) { return print(node, true); }
 
 std::string sort_key(std::string_view canonical_text) {
