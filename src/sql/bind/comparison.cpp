@@ -1,6 +1,9 @@
 #include "sql/bind/comparison.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <numeric>
 
 #include "sql/bind/coerce.h"
 #include "sql/bind/containers.h"
@@ -8,6 +11,7 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/grouping.h"
 #include "sql/bind/query.h"
+#include "sql/bind/spelled_tests.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -192,6 +196,7 @@ BoundQuery bind_nested_query(Scope& scope, const ast::Query& query, const QueryP
                    scope.clause.name.substr(0, scope.clause.name.size() - 1));
   }
   const Override<std::string_view> within(scope.barrier_to_recursion, "a subquery");
+  const Override may_be_left_out(scope.binder.inlining.is_in_expression, true);
   return settle_columns(scope.binder, bind_query(scope.binder, &scope, query, place));
 }
 
@@ -336,57 +341,81 @@ ExprPtr bind_node(Scope& scope, const ast::IsDistinct& test) {
 
 ExprPtr bind_node(Scope& scope, const ast::InList& in) {
   RepeatedOperand left(scope, *in.left);
+  SpelledTests spelled(scope.binder, *in.left);
   std::vector<ExprList> items;
   // As in PostgreSQL, the items that do not read this query's row come first. They take one type,
   // and share one volatile call.
   ExprList fixed;
-  std::vector<ExprList> varying;
+  ast::ExprList written_fixed;
+  std::vector<std::size_t> alone;
   for (const ast::ExprPtr& item : in.items) {
     const std::uint64_t uses_before = scope.column_uses;
     items.push_back(left.bind_right(*item));
     if (left.single_value() && scope.column_uses == uses_before) {
       fixed.push_back(items.back().front());
+      written_fixed.push_back(item);
     } else {
-      varying.push_back(items.back());
+      alone.push_back(items.size() - 1);
     }
   }
   ExprList tests;
   if (const auto common =
           fixed.size() > 1 ? type_of_list(left.single_value(), fixed) : std::nullopt) {
-    const ExprPtr value = varying.empty() ? left.single_value() : left.next_use().front();
+    const ExprPtr value = alone.empty() ? left.single_value() : left.next_use().front();
     fixed.push_back(value);
     fit_to_array_of_domain(scope.binder, fixed);
     fixed.pop_back();
     tests.push_back(
         negate_if(in.negated, is_in_list(scope.binder, value, std::move(fixed), *common)));
-    if (varying.empty()) {
+    if (alone.empty()) {
       return tests.front();
     }
-    items = std::move(varying);
+    spelled.note(in.negated ? "NOT IN" : "IN", written_fixed);
+  } else {
+    alone.resize(items.size());
+    std::iota(alone.begin(), alone.end(), 0);
   }
-  for (const ExprList& item : items) {
-    tests.push_back(left.compare_with(in.negated ? "<>" : "=", item));
+  const std::string_view op = in.negated ? "<>" : "=";
+  for (const std::size_t item : alone) {
+    tests.push_back(left.compare_with(op, items[item]));
+    spelled.note(op, {&in.items[item], 1});
   }
+  spelled.finish(&in.items, [&](const std::vector<std::string>& each) {
+    return fmt::format("({})", fmt::join(each, in.negated ? " AND " : " OR "));
+  });
   return left.finish(in.negated ? all_of(std::move(tests)) : any_of(std::move(tests)));
 }
 
 ExprPtr bind_node(Scope& scope, const ast::Between& between) {
   RepeatedOperand value(scope, *between.argument);
+  SpelledTests spelled(scope.binder, *between.argument);
   ExprList low = value.bind_right(*between.low);
   ExprList high = value.bind_right(*between.high);
-  const auto within = [&](const ExprList& from, const ExprList& to) {
-    return all_of({value.compare_with(">=", from), value.compare_with("<=", to)});
+  const auto compare = [&](std::string_view op, const ExprList& edge, const ast::ExprPtr& syntax) {
+    ExprPtr test = value.compare_with(op, edge);
+    spelled.note(op, {&syntax, 1});
+    return test;
   };
-  if (!between.symmetric) {
-    return negate_if(between.negated, value.finish(within(low, high)));
+  ExprPtr test;
+  if (between.symmetric) {
+    const auto again = [&](ExprList& edge, const ast::Expr& syntax) {
+      return has_volatile_call(edge) ? value.bind_right(syntax) : (edge = value.share(edge));
+    };
+    const ExprList second_low = again(low, *between.low);
+    const ExprList second_high = again(high, *between.high);
+    test = any_of({all_of({compare(">=", low, between.low), compare("<=", high, between.high)}),
+                   all_of({compare(">=", second_high, between.high),
+                           compare("<=", second_low, between.low)})});
+  } else {
+    test = all_of({compare(">=", low, between.low), compare("<=", high, between.high)});
   }
-  const auto again = [&](ExprList& edge, const ast::Expr& syntax) {
-    return has_volatile_call(edge) ? value.bind_right(syntax) : (edge = value.share(edge));
-  };
-  const ExprList second_low = again(low, *between.low);
-  const ExprList second_high = again(high, *between.high);
-  return negate_if(between.negated,
-                   value.finish(any_of({within(low, high), within(second_high, second_low)})));
+  spelled.finish(&between.argument, [&](const std::vector<std::string>& each) {
+    const std::string rising = fmt::format("({} AND {})", each[0], each[1]);
+    const std::string either =
+        between.symmetric ? fmt::format("({} OR ({} AND {}))", rising, each[2], each[3]) : rising;
+    return between.negated ? "(NOT " + either + ")" : either;
+  });
+  return negate_if(between.negated, value.finish(std::move(test)));
 }
 
 ExprPtr bind_node(Scope& scope, const ast::Subquery& subquery) {

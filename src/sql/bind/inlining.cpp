@@ -272,9 +272,10 @@ RelPtr inline_rows(Binder& binder, const bound::SetCall& set) {
   ast::QueryPtr body = only_query_of(*routine);
   const auto only_reads = [&](Binder& trial, const ExprList& places) {
     const RelPtr rel = bind_rows(trial, *routine, *body, places, types).rel;
+    // The statement would need the body's rights even if the call were never made.
     return rel && !bound::usage_of(*rel).is_volatile && trial.unpopulated == nullptr &&
-           std::ranges::all_of(trial.statement.needs, [](const catalog::Need& each) {
-             return each.privilege == catalog::kSelect;
+           std::ranges::all_of(trial.statement.needs, [&](const catalog::Need& each) {
+             return each.privilege == catalog::kSelect && !binder.inlining.is_in_expression;
            });
   };
   if (!body || !passes_trial(binder, args, only_reads)) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "catalog/misfit_index.h"
+#include "runtime/pace.h"
 #include "sql/bind/definition.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expression_types.h"
@@ -70,25 +71,41 @@ constexpr std::array<std::string_view, 3> kLengthsOfBpchar{"length", "char_lengt
 
 class ExpressionShower {
  public:
-  ExpressionShower(const ast::Expr& whole, const catalog::Table& table,
+  ExpressionShower(const ast::Expr& whole, std::size_t written_bytes, const catalog::Table& table,
                    const catalog::Catalog& catalog, catalog::SearchPath path, Layout layout)
       : types_(whole, table, catalog),
         is_of_domain_(table.kind == catalog::TableKind::kDomain),
         catalog_(catalog),
         path_(path),
         names_(enum_names(catalog, path)),
-        layout_(layout) {}
+        layout_(layout),
+        most_bytes_(kBytesAlwaysShown + kMostGrowth * written_bytes) {}
 
   Phrase show(const ast::Expr& expr) const {
-    return std::visit([&](const auto& node) { return this->show(node, expr); }, expr.node);
+    const std::size_t before = shown_bytes_;
+    Phrase phrase = std::visit([&](const auto& node) { return this->show(node, expr); }, expr.node);
+    note_shown(std::max(shown_bytes_, before + phrase.text.size()) - shown_bytes_);
+    return phrase;
   }
 
  private:
   using Form = Phrase::Form;
 
+  static constexpr std::size_t kBytesAlwaysShown = 256 << 10;
+  static constexpr std::size_t kMostGrowth = 16;
+
+  // IN and BETWEEN repeat an operand, so nesting them multiplies the text.
+  void note_shown(std::size_t bytes) const {
+    pace_.step(bytes);
+    if ((shown_bytes_ += bytes) > most_bytes_) {
+      throw SqlError(sqlstate::kStatementTooComplex, "the expression is too long to spell out");
+    }
+  }
+
   std::string name_of(Type type) const { return type_name_in_cast(type, catalog_, path_); }
 
   Phrase constant(const ast::Literal& literal, Type type) const {
+    note_shown(literal.text.size());
     std::string text = "NULL";
     if (literal.kind != ast::Literal::Kind::kNull) {
       text = literal.kind == ast::Literal::Kind::kInteger ? std::to_string(literal.integer)
@@ -142,6 +159,11 @@ class ExpressionShower {
       const Type read_as = type_for_reading(to);
       const Phrase value = constant(*literal, read_as);
       return read_as.domain == to.domain ? value : cast(value, read_as, to);
+    }
+    if (const auto* elements = expr.as<ast::ArrayConstructor>();
+        elements != nullptr && types::is_array(to.id) && !to.has_domain() &&
+        !types::holds_rows(to.id)) {
+      return cast_array(*elements, to.id);  // As it will be once it is restored.
     }
     // No index can have a cast to a composite.
     return types::holds_rows(to.id) ? show(expr)
@@ -504,6 +526,9 @@ class ExpressionShower {
   catalog::SearchPath path_;
   EnumNames names_;
   Layout layout_;
+  std::size_t most_bytes_;
+  mutable std::size_t shown_bytes_ = 0;
+  mutable runtime::Pace pace_;
 };
 
 }  // namespace
@@ -515,8 +540,8 @@ std::string show_expression(std::string_view sql, const catalog::Table* table,
   const catalog::Table no_columns;
   const ast::ExprPtr expr = parse_expression(sql);
   const binding::Layout layout(pretty);
-  const binding::ExpressionShower shower(*expr, table != nullptr ? *table : no_columns, catalog,
-                                         search_path, layout);
+  const binding::ExpressionShower shower(*expr, sql.size(), table != nullptr ? *table : no_columns,
+                                         catalog, search_path, layout);
   return layout.finish(shower.show(*expr));
 } catch (const SqlError& error) {
   if (!catalog::is_about_data(error)) {

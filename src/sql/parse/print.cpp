@@ -145,11 +145,13 @@ class Printer {
     put("(", test.left, test.negated ? " IS NOT" : " IS", " DISTINCT FROM ", test.right, ")");
   }
   void add(const ast::InList& in) {
-    put("(", in.left, in.negated ? " NOT IN (" : " IN (", in.items, "))");
+    put_if(!put_substitute(&in.items), "(", in.left, in.negated ? " NOT IN (" : " IN (", in.items,
+           "))");
   }
   void add(const ast::Between& between) {
-    put("(", between.argument, between.negated ? " NOT" : "", " BETWEEN ",
-        between.symmetric ? "SYMMETRIC " : "", between.low, " AND ", between.high, ")");
+    put_if(!put_substitute(&between.argument), "(", between.argument, between.negated ? " NOT" : "",
+           " BETWEEN ", between.symmetric ? "SYMMETRIC " : "", between.low, " AND ", between.high,
+           ")");
   }
   void add(const ast::FunctionCall& call) {
     if (const auto name = enums_ != nullptr ? enums_->function(call.name.name) : std::nullopt) {

@@ -14,7 +14,8 @@ namespace baton::sql {
 
 // Text to print in place of some parts of a tree, by the address of: an Expr, a TypeName, a
 // Target's alias, a FromTable's or FieldSelection's name, a FunctionCall's `arguments` (for its
-// name), or a NATURAL Join's `natural` (for its USING list).
+// name), an InList's `items` or a Between's `argument` (for all of it), or a NATURAL Join's
+// `natural` (for its USING list).
 using Substitutions = absl::flat_hash_map<const void*, std::string>;
 using Rename = std::function<std::string(const std::string&)>;
 

@@ -6,6 +6,7 @@
 #include "catalog/partitions.h"
 #include "runtime/heap.h"
 #include "runtime/task.h"
+#include "sql/bind/equality.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/movable_conditions.h"
 
@@ -138,10 +139,45 @@ Estimate group_by_group(const Estimate& input, double groups) {
   return {groups, input.startup + (total - input.startup) / groups, total};
 }
 
+// An ordered-set aggregate's direct argument reads the group's keys, so each set has its own.
+struct DirectArgument {
+  ColumnId id;
+  std::vector<ColumnId> in_each_set;
+};
+
+ExprPtr as_in_set(const ExprPtr& expr, const bound::Aggregate& source,
+                  const std::vector<std::size_t>& set) {
+  const auto is_it = [&](const NamedExpr& key) { return binding::equal(key.expr, expr); };
+  if (std::ranges::any_of(source.keys, is_it)) {
+    return std::ranges::any_of(set, [&](std::size_t key) { return is_it(source.keys[key]); })
+               ? expr
+               : constant({}, expr->type);
+  }
+  std::vector<ExprPtr> args(expr->args.size());
+  std::ranges::transform(expr->args, args.begin(),
+                         [&](const ExprPtr& arg) { return as_in_set(arg, source, set); });
+  return args == expr->args ? expr : make_expr(expr->node, expr->type, std::move(args));
+}
+
+void split_direct_arguments(const Planner& planner, const bound::Aggregate& source,
+                            const bound::AggregateCall& call, AggregateCall& lowered,
+                            Operands& operands, std::vector<DirectArgument>& all) {
+  for (std::size_t i = 0; call.function->ordered_set && i + 1 < call.args.size(); ++i) {
+    if (!source.grouping_sets.empty() && !free_columns(*call.args[i]).empty()) {
+      lowered.args[i] = planner.statement().add_column(call.args[i]->type, "direct argument");
+      DirectArgument& argument = all.emplace_back(DirectArgument{lowered.args[i]});
+      for (const std::vector<std::size_t>& set : source.grouping_sets) {
+        runtime::yield_point();
+        argument.in_each_set.push_back(operands.add(as_in_set(call.args[i], source, set)));
+      }
+    }
+  }
+}
+
 // Repeats each row for each grouping set, with NULL for the keys that the set lacks. The set's
 // number and the GROUPING() values become further keys.
 NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound::Aggregate& source,
-                             Aggregate& aggregate) {
+                             std::span<const DirectArgument> direct, Aggregate& aggregate) {
   bound::Statement& statement = planner.statement();
   const std::vector<ColumnId> key_values = std::exchange(aggregate.keys, {});
   for (const NamedExpr& key : source.keys) {
@@ -183,6 +219,9 @@ NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound:
                          : constant(fixed[key], statement.type_of(aggregate.keys[key])));
     }
     list.insert(list.end(), present.begin() + key_values.size(), present.end());
+    for (const DirectArgument& argument : direct) {
+      list.push_back(statement.reference(argument.in_each_set[project.lists.size() - 1]));
+    }
     if (set.empty()) {
       aggregate.certain_groups.push_back(std::move(fixed));
     }
@@ -190,6 +229,9 @@ NodePtr expand_grouping_sets(const Planner& planner, NodePtr input, const bound:
   const double sets = source.grouping_sets.size();
   Node node = passing(std::move(project), std::move(input), sets * cost::kExpression);
   node.columns.insert(node.columns.begin(), aggregate.keys.begin(), aggregate.keys.end());
+  for (const DirectArgument& argument : direct) {
+    node.columns.push_back(argument.id);
+  }
   node.estimate.rows *= sets;
   node.order.clear();
   return make_node(std::move(node));
@@ -345,6 +387,7 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
   Operands operands(*this, aggregate.input);
   Aggregate step;
   std::vector<ColumnId> columns;
+  std::vector<DirectArgument> direct;
   for (const NamedExpr& key : aggregate.keys) {
     step.keys.push_back(operands.add(key.expr));
     columns.push_back(key.id);
@@ -354,6 +397,7 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
           return usage_of(*arg).is_volatile;
         })) {
       step.calls.push_back(lower_call(call, operands));
+      split_direct_arguments(*this, aggregate, call, step.calls.back(), operands, direct);
     }
   }
   below.needed = operands.columns();
@@ -371,7 +415,7 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
   std::vector<NamedExpr> groupings;
   if (!aggregate.grouping_sets.empty()) {
     input = group_finely(std::move(input), step, groups);
-    input = expand_grouping_sets(*this, std::move(input), aggregate, step);
+    input = expand_grouping_sets(*this, std::move(input), aggregate, direct, step);
     columns = step.keys;
     groups += aggregate.grouping_sets.size();
   } else if (step.keys.empty() && reads_indexed_tables(*aggregate.input) &&

@@ -308,9 +308,10 @@ class Simplifier {
 }  // namespace
 
 bool can_fold(const Expr& call) {
-  static constexpr std::array<std::string_view, 12> kQuickNames = {
-      "abs",   "btrim",     "date_trunc",  "extract", "left",      "length",
-      "lower", "make_date", "starts_with", "substr",  "substring", "upper"};
+  static constexpr std::array<std::string_view, 14> kQuickNames = {
+      "abs",       "btrim", "date_trunc",  "extract",          "left",
+      "length",    "lower", "make_date",   "starts_with",      "substr",
+      "substring", "upper", "like_escape", "similar_to_escape"};
   const types::Function& function = *call.as<bound::Call>()->function;
   const auto scalar_of = [](types::Type type) {
     return types::is_array(type.id) ? types::element_of(type.id) : type.id;
