@@ -118,7 +118,10 @@ def roomy_cluster(start_cluster, replicas=0, **options):
     cluster = start_cluster(replicas=replicas, **options)
     try:
         for node in reversed(range(replicas + 1)):
-            move_to_small_disk(cluster, node, RUN_THRICE, ROOMY_MEGABYTES)
+            seen = move_to_small_disk(cluster, node, RUN_THRICE, ROOMY_MEGABYTES)
+            contact = cluster.folder / f"node{node}/contact"  # Each start writes another.
+            contact.unlink()
+            contact.symlink_to(seen / "contact")
         yield cluster
     finally:
         for process in cluster.restarted:

@@ -39,8 +39,8 @@ def test_types_are_listed_as_the_files_have_them(standalone, start_postgres, tmp
 def test_duckdb_prints_what_the_manual_shows(standalone, tmp_path):
     check_examples(PAGE, ROOT, standalone, tmp_path)
     command, shown = re.search(r"\$ (duckdb .*)\n +(.*\n)", PAGE.read_text()).groups()
-    assert subprocess.run(command.replace("duckdb", DUCKDB, 1), shell=True,
-                          cwd=tmp_path, text=True, check=True, stdout=subprocess.PIPE).stdout == shown
+    assert subprocess.run(command.replace("duckdb", DUCKDB, 1), shell=True, cwd=tmp_path,
+                          text=True, check=True, stdout=subprocess.PIPE).stdout == shown
 
 
 AWKWARD = {

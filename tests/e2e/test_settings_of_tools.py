@@ -55,7 +55,8 @@ def test_so_do_a_superusers_check_and_rebuilds(standalone, setting):
     standalone.psql(DBA)
     standalone.run(standalone.program, "check", *AS_DBA)
     with session_of(standalone, "dba") as dba:
-        for rebuild in ("REINDEX TABLE books.t", "ALTER TABLE books.t ADD r float8 DEFAULT random()",
+        for rebuild in ("REINDEX TABLE books.t",
+                        "ALTER TABLE books.t ADD r float8 DEFAULT random()",
                         "DROP INDEX books.by_key; CREATE UNIQUE INDEX ON books.t (key(at))"):
             dba.execute(rebuild)
             assert_fits_its_owner(standalone)
@@ -102,7 +103,8 @@ def test_a_role_that_the_client_names_stays(standalone, baton, tmp_path):
     standalone.psql(APP + "CREATE ROLE reader IN ROLE pg_read_all_data")
     done = baton("dump", "-f", tmp_path / "dump", "-d", "options='-c role=reader'",
                  env=standalone.environment())
-    assert done.returncode == 0 and "only a superuser's dump has the roles' passwords" in done.stderr
+    assert done.returncode == 0
+    assert "only a superuser's dump has the roles' passwords" in done.stderr
 
 
 def test_a_check_outlasts_the_databases_timeouts(cluster):

@@ -97,7 +97,8 @@ class ExpressionShower {
   // IN and BETWEEN repeat an operand, so nesting them multiplies the text.
   void note_shown(std::size_t bytes) const {
     pace_.step(bytes);
-    if ((shown_bytes_ += bytes) > most_bytes_) {
+    shown_bytes_ += bytes;
+    if (shown_bytes_ > most_bytes_) {
       throw SqlError(sqlstate::kStatementTooComplex, "the expression is too long to spell out");
     }
   }

@@ -140,8 +140,9 @@ SettingsPtr Environment::with_owners_settings(SettingsPtr own, catalog::Oid rela
                                               bool is_for_key) const {
   const bool is_restore = own->find("baton.restoring") == "on";
   const catalog::Table* table = identity.newest().find_table(relation);
+  const bool is_superusers = is_for_key && !settings_for_others_ && identity.login().is_superuser();
   if (table == nullptr || catalogs.acting_for() != catalog::kNoOid ||
-      !(is_restore || (is_for_key && !settings_for_others_ && identity.login().is_superuser()))) {
+      (!is_restore && !is_superusers)) {
     return own;
   }
   const catalog::Authority* owner =
