@@ -1,5 +1,6 @@
 #include "catalog/newer_shape.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -136,6 +137,37 @@ bool keeps_contents(const Table& seen, const Catalog& newest) {
           std::ranges::mismatch(seen.columns, now->columns, is_kept).in1 == seen.columns.end());
 }
 
+// Whether the objects pass, with the partitions, relations and routines under them.
+bool all_under(std::vector<Oid> left, const Catalog& snapshot,
+               absl::FunctionRef<bool(const Table&)> table_passes,
+               absl::FunctionRef<bool(const Routine&)> routine_passes) {
+  std::set<Oid> found(left.begin(), left.end());
+  const auto add = [&](Oid oid) {
+    if (found.insert(oid).second) {
+      left.push_back(oid);
+    }
+  };
+  while (!left.empty()) {
+    const Oid oid = left.back();
+    left.pop_back();
+    if (const Table* table = snapshot.find_table(oid)) {
+      if (!table_passes(*table)) {
+        return false;
+      }
+      std::ranges::for_each(partitions_of(*table), add);
+      std::ranges::for_each(table->view_uses, add, &Dependency::relation);
+      std::ranges::for_each(objects_in(table->view_sql), add);
+    }
+    for (const Routine* routine : routines_reached(snapshot, {oid})) {
+      if (!routine_passes(*routine)) {
+        return false;
+      }
+      std::ranges::for_each(relations_reached(snapshot, *routine), add);
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid table) {
@@ -173,32 +205,25 @@ bool runs_as_before(const Routine& seen, const Catalog& newest) {
 }
 
 bool shows_no_more(Oid object, const Catalog& snapshot, const Catalog& newest) {
-  std::vector<Oid> left{object};
-  std::set<Oid> found{object};
-  const auto add = [&](Oid oid) {
-    if (found.insert(oid).second) {
-      left.push_back(oid);
-    }
-  };
-  while (!left.empty()) {
-    const Oid oid = left.back();
-    left.pop_back();
-    if (const Table* table = snapshot.find_table(oid)) {
-      if (!keeps_contents(*table, newest)) {
-        return false;
-      }
-      std::ranges::for_each(partitions_of(*table), add);
-      std::ranges::for_each(table->view_uses, add, &Dependency::relation);
-      std::ranges::for_each(objects_in(table->view_sql), add);
-    }
-    for (const Routine* routine : routines_reached(snapshot, {oid})) {
-      if (!runs_as_before(*routine, newest)) {
-        return false;
-      }
-      std::ranges::for_each(relations_reached(snapshot, *routine), add);
-    }
+  return all_under(
+      {object}, snapshot, [&](const Table& seen) { return keeps_contents(seen, newest); },
+      [&](const Routine& seen) { return runs_as_before(seen, newest); });
+}
+
+bool policies_decide_as_before(const Table& table, const Catalog& snapshot, const Catalog& newest) {
+  std::vector<Oid> used;
+  for (const Policy& policy : table.row_security.policies) {
+    std::ranges::copy(objects_used_by(policy), std::back_inserter(used));
   }
-  return true;
+  // A report goes on reading a table that was dropped with all that its policies use.
+  const bool is_dropped = newest.find_table(table.oid) == nullptr;
+  const auto keeps_view = [&](const Table& seen) {
+    const Table* now = newest.find_table(seen.oid);
+    return seen.kind != TableKind::kView || (now ? now->view_sql == seen.view_sql : is_dropped);
+  };
+  return all_under(std::move(used), snapshot, keeps_view, [&](const Routine& seen) {
+    return runs_as_before(seen, newest) || (is_dropped && newest.find_routine(seen.oid) == nullptr);
+  });
 }
 
 }  // namespace baton::catalog

@@ -27,4 +27,7 @@ bool runs_as_before(const Routine& seen, const Catalog& newest);
 // snapshot, itself or through the partitions, relations and routines under it.
 bool shows_no_more(Oid object, const Catalog& snapshot, const Catalog& newest);
 
+// Whether the functions and views that the snapshot's policies of the table use are still the same.
+bool policies_decide_as_before(const Table& table, const Catalog& snapshot, const Catalog& newest);
+
 }  // namespace baton::catalog

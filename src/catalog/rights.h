@@ -53,6 +53,7 @@ class Authority {
   bool owns(Oid object) const;
   Privileges held(Oid object, Securable kind) const;
   Privileges held(const Table& table) const;
+  Privileges held(const Acl& acl) const;
   // On the table or on the column.
   Privileges held(const Table& table, ColumnPosition column) const;
   Privileges held_on_any_column(const Table& table) const;
@@ -91,7 +92,6 @@ class Authority {
       : rights_(&rights), role_(std::move(role)) {}
 
   const Reach& reach() const;
-  Privileges held(const Acl& acl) const;
 
   const Rights* rights_;
   std::shared_ptr<const Role> role_;

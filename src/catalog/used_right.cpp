@@ -8,9 +8,24 @@ bool UsedRight::is_role_of(const Authority& holder) const {
                              : holder.has_privileges_of(object);
 }
 
+Privileges UsedRight::held_on_dropped(const Authority& holder) const {
+  const Securable kind = any_of == kExecute                   ? Securable::kRoutine
+                         : (any_of & (kUsage | kCreate)) != 0 ? Securable::kSchema
+                                                              : Securable::kTable;
+  Privileges held = holder.held(object, kind);
+  const std::vector<Acl>& columns = holder.rights().access(object).columns;
+  for (std::size_t position = 0; position < columns.size(); ++position) {
+    if (on == On::kAnyColumn || (on == On::kColumn && position == column)) {
+      held |= holder.held(columns[position]);
+    }
+  }
+  return held;
+}
+
 bool UsedRight::is_lost(const Catalog& newest) const {
   const Rights& rights = newest.rights();
-  if (through_view != kNoOid && newest.find_table(through_view) == nullptr) {
+  if (through_view != kNoOid && newest.find_table(through_view) == nullptr &&
+      rights.access(through_view).dropped_by == TxnId{}) {
     return false;
   }
   const Authority& holder =
@@ -22,7 +37,7 @@ bool UsedRight::is_lost(const Catalog& newest) const {
   if (const Table* table = newest.find_table(object)) {
     if (on != On::kColumn) {
       held = on == On::kObject ? holder.held(*table) : holder.held_on_any_column(*table);
-    } else if (column < table->columns.size() && !table->columns[column].dropped) {
+    } else if (column < table->columns.size()) {
       held = holder.held(*table, column);
     }
   } else if (newest.find_routine(object) != nullptr) {
@@ -31,6 +46,8 @@ bool UsedRight::is_lost(const Catalog& newest) const {
     held = holder.held(object, Securable::kSchema);
   } else if (object == kDatabase) {
     held = holder.held(object, Securable::kDatabase);
+  } else if (rights.access(object).dropped_by != TxnId{}) {
+    held = held_on_dropped(holder);
   }
   return (held & any_of) == 0;
 }

@@ -13,8 +13,9 @@ struct UsedRight {
 
   auto operator<=>(const UsedRight&) const = default;
 
-  // Whether the object is still there, and the role has no such right to it.
+  // Whether the role has no such right now. A dropped object goes by the grants that outlive it.
   bool is_lost(const Catalog& newest) const;
+  Privileges held_on_dropped(const Authority& holder) const;
   bool is_role_of(const Authority& holder) const;  // For an object that is a role.
 
   Oid role = kNoOid;

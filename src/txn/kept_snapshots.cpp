@@ -124,7 +124,7 @@ Lsn KeptSnapshots::drop(std::string_view name,
   }
 }
 
-std::string KeptSnapshots::token_named(std::string_view name) {
+KeptSnapshot KeptSnapshots::named(std::string_view name) {
   const auto [kept, state, changed_at] =
       perform({Request::Kind::kFind, {.name = std::string(name)}});
   if (kept.id == Lsn{}) {
@@ -150,7 +150,30 @@ std::string KeptSnapshots::token_named(std::string_view name) {
             "If baton_snapshots shows the one that you want, import its token. Keeping that under "
             "the same name lifts the doubt.");
   }
-  return kept.token;
+  return kept;
+}
+
+bool KeptSnapshots::may_preserve(std::string_view token) {
+  const TxnId horizon = horizon_of(core_.forest, token);
+  return core_.options.history != Duration::zero() ||
+         std::ranges::any_of(table_.list(), [&](const KeptSnapshot& kept) {
+           return kept.snapshot.horizon() <= horizon && state_of(kept) != State::kLost;
+         });
+}
+
+std::shared_ptr<const void> KeptSnapshots::note_exporter(const std::string& token) {
+  std::unique_lock lock(exports_lock_);
+  const auto entry = exported_.insert(token);
+  lock.unlock();
+  return {&*entry, [this, entry](const void* /*token*/) {
+            const std::scoped_lock again(exports_lock_);
+            exported_.erase(entry);
+          }};
+}
+
+bool KeptSnapshots::has_exporter(const std::string& token) {
+  const std::scoped_lock lock(exports_lock_);
+  return exported_.contains(token);
 }
 
 std::string KeptSnapshots::token_at(std::int64_t time) {
@@ -295,6 +318,8 @@ KeptSnapshots::Reply KeptSnapshots::decide(const Request& request, Deadline dead
     }
     return reply;
   }
+  // Only commits tell the time. A restore to an earlier one stops before this, and so the change.
+  core_.order.append_commit(core_.order.assign_id());
   if (request.kind == Request::Kind::kKeep) {
     decide_to_keep(asked, request.micros, deadline);
   } else if (!table_.drop(asked.name, asked.id)) {

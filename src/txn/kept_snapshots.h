@@ -15,6 +15,8 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,7 +53,14 @@ class KeptSnapshots {
   Lsn drop(std::string_view name, const std::function<void(std::uint32_t)>& require_right);
   // Throws 22023 if the name is unknown, 42704 if it has ended, and 55000 if it is not
   // State::kKept.
-  std::string token_named(std::string_view name);
+  KeptSnapshot named(std::string_view name);
+  std::string token_named(std::string_view name) { return named(name).token; }
+
+  // Whether a kept snapshot, or the history, could be what holds cleanup back from that token.
+  bool may_preserve(std::string_view token);
+  // The token has an exporter on this node for as long as the result lives.
+  std::shared_ptr<const void> note_exporter(const std::string& token);
+  bool has_exporter(const std::string& token);
 
   // For a time in microseconds since 1970. Throws as RecentPast::snapshot_at().
   std::string token_at(std::int64_t time);
@@ -86,6 +95,8 @@ class KeptSnapshots {
   runtime::Mutex mutex_;
   Forwarder forwarder_ GUARDED_BY_LOCK(mutex_);
   TxnId arranged_for_ GUARDED_BY_LOCK(mutex_){};  // The last such snapshot's horizon.
+  SpinLock exports_lock_;
+  std::multiset<std::string> exported_;  // Guarded by that.
 };
 
 struct KeptStatus {

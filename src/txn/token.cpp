@@ -8,11 +8,13 @@
 #include "base/error.h"
 #include "base/forms.h"
 #include "tree/descent.h"
+#include "txn/commit_time.h"
 #include "txn/kept_snapshots.h"
 #include "txn/transaction.h"
 
 // A token is the prefix, then in base64: the cluster's tag, the snapshot, the epoch of its
-// position with its nonce, the log's checksum there, its last commit's time, and their code.
+// position with its nonce, the log's checksum there, its last commit's time, its origin, and their
+// code. Release 0.6.0 passes over the origin.
 
 namespace baton::txn {
 namespace {
@@ -48,11 +50,60 @@ std::string bytes_of_token(std::string_view token) {
   return is_whole ? bytes : "";
 }
 
+struct Contents {
+  Snapshot snapshot;
+  Epoch epoch{};
+  log::Nonce nonce{};
+  log::Checksum checksum{};
+  TokenOrigin origin;
+};
+
+std::string seal(tree::Forest& forest, const Contents& contents) {
+  const std::string key = read_key(forest);
+  std::string bytes = tag_of(key);
+  ByteWriter to(bytes);
+  contents.snapshot.encode(to);
+  to.varint(contents.epoch).fixed(contents.nonce).fixed(contents.checksum);
+  if (const TokenOrigin& origin = contents.origin;
+      admits(forest.log.version(), NewForm::kKeptSnapshots) || origin.is_lasting) {
+    to.varint(contents.snapshot.commit_time).varint(origin.is_lasting);
+    origin.is_lasting ? to.varint(origin.owner) : to.varint(origin.exported_at);
+  }
+  to.bytes(authenticate(bytes, key, kCodeBytes));
+  return std::string(kTokenPrefix) + absl::WebSafeBase64Escape(bytes);
+}
+
+Contents unseal(tree::Forest& forest, std::string_view token) {
+  const std::string key = read_key(forest);
+  const std::string bytes = bytes_of_token(token);
+  if (bytes.empty()) {
+    throw invalid_token("It is not a whole value returned by pg_export_snapshot().");
+  }
+  if (!bytes.starts_with(tag_of(key))) {
+    throw invalid_token("It was exported by another cluster.");
+  }
+  const std::string_view body(bytes.data(), bytes.size() - kCodeBytes);
+  const std::string code = authenticate(body, key, kCodeBytes);
+  if (CRYPTO_memcmp(code.data(), body.end(), kCodeBytes) != 0) {
+    throw invalid_token("It was altered or cut short after it was exported.");
+  }
+  ByteReader from(body.substr(kTagBytes));
+  Contents contents{Snapshot::decode(from), from.varint<Epoch>()};
+  contents.nonce = from.done() ? log::Nonce{} : from.fixed<log::Nonce>();
+  contents.checksum = from.done() ? log::Checksum{} : from.fixed<log::Checksum>();
+  contents.snapshot.commit_time = from.done() ? 0 : from.varint<std::int64_t>();
+  if (!from.done()) {
+    contents.origin = from.varint<bool>()
+                          ? TokenOrigin{.is_lasting = true, .owner = from.varint<std::uint32_t>()}
+                          : TokenOrigin{.exported_at = from.varint<std::int64_t>()};
+  }
+  return contents;
+}
+
 // Saved log changes only when an operator gives some up, and another epoch then has its positions.
-void require_in_log(log::Log& log, Lsn position, ByteReader& writer, Deadline deadline) {
-  const auto epoch = writer.varint<Epoch>();
-  const auto nonce = writer.done() ? log::Nonce{} : writer.fixed<log::Nonce>();
-  const auto checksum = writer.done() ? log::Checksum{} : writer.fixed<log::Checksum>();
+void require_in_log(log::Log& log, const Contents& token, Deadline deadline) {
+  const auto& [snapshot, epoch, nonce, checksum, origin] = token;
+  const Lsn position = snapshot.position;
   const bool has_moved_on = log.history().epoch_at(std::min(position, log.saved())) > epoch;
   if (!has_moved_on && !log.wait_saved(position, deadline, runtime::Interruptible::kYes)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -92,17 +143,26 @@ std::uint64_t cluster_number(tree::Forest& forest) {
 }
 
 std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
-  const std::string key = read_key(forest);
-  std::string bytes = tag_of(key);
-  ByteWriter to(bytes);
-  snapshot.encode(to);
   const log::EpochStart writer = forest.log.history().writer_of(snapshot.position);
-  to.varint(writer.epoch).fixed(writer.nonce).fixed(forest.log.mark_at(snapshot.position).checksum);
-  if (admits(forest.log.version(), NewForm::kKeptSnapshots)) {
-    to.varint(snapshot.commit_time);
-  }
-  to.bytes(authenticate(bytes, key, kCodeBytes));
-  return std::string(kTokenPrefix) + absl::WebSafeBase64Escape(bytes);
+  return seal(forest, {snapshot,
+                       writer.epoch,
+                       writer.nonce,
+                       forest.log.mark_at(snapshot.position).checksum,
+                       {.exported_at = wall_micros()}});
+}
+
+TokenOrigin origin_of(tree::Forest& forest, std::string_view token) {
+  return unseal(forest, token).origin;
+}
+
+std::string with_origin(tree::Forest& forest, std::string_view token, const TokenOrigin& origin) {
+  Contents contents = unseal(forest, token);
+  contents.origin = origin;
+  return seal(forest, contents);
+}
+
+TxnId horizon_of(tree::Forest& forest, std::string_view token) {
+  return unseal(forest, token).snapshot.horizon();
 }
 
 bool looks_like_token(std::string_view text) { return text.starts_with(kTokenPrefix); }
@@ -117,24 +177,9 @@ SqlError invalid_token(std::string detail) {
 }
 
 Snapshot read_token(tree::Forest& forest, std::string_view token, Deadline deadline) {
-  const std::string key = read_key(forest);
-  const std::string bytes = bytes_of_token(token);
-  if (bytes.empty()) {
-    throw invalid_token("It is not a whole value returned by pg_export_snapshot().");
-  }
-  if (!bytes.starts_with(tag_of(key))) {
-    throw invalid_token("It was exported by another cluster.");
-  }
-  const std::string_view body(bytes.data(), bytes.size() - kCodeBytes);
-  const std::string code = authenticate(body, key, kCodeBytes);
-  if (CRYPTO_memcmp(code.data(), body.end(), kCodeBytes) != 0) {
-    throw invalid_token("It was altered or cut short after it was exported.");
-  }
-  ByteReader from(body.substr(kTagBytes));
-  Snapshot snapshot = Snapshot::decode(from);
-  require_in_log(forest.log, snapshot.position, from, std::min(deadline, after(kLogWait)));
-  snapshot.commit_time = from.done() ? 0 : from.varint<std::int64_t>();
-  return snapshot;
+  Contents contents = unseal(forest, token);
+  require_in_log(forest.log, contents, std::min(deadline, after(kLogWait)));
+  return std::move(contents.snapshot);
 }
 
 }  // namespace baton::txn

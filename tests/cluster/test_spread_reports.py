@@ -97,7 +97,14 @@ def test_shares_have_the_callers_snapshot_and_rights(spread):
                  "ALTER TABLE payments ENABLE ROW LEVEL SECURITY")
     cluster.wait_for_replicas()
     session.execute("SET app.merchant = 1")
-    assert assert_same_when_spread(session, TOTAL) == [(200, 0)]
+
+    def is_right_and_helped():  # Under a policy, EXPLAIN does not tell.
+        earlier = sum(rows_read(cluster, other) for other in others(cluster, node))
+        assert session.execute(TOTAL).fetchall() == [(200, 0)]
+        return sum(rows_read(cluster, other) for other in others(cluster, node)) > earlier
+
+    for _ in range(3):
+        wait_until(is_right_and_helped, "another replica takes a share")
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         session.execute("SELECT count(*) FROM days")
     with cluster.connect() as writer:

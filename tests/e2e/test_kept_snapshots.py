@@ -6,7 +6,8 @@ from driver.processes import free_ports
 from handoffs.space import CHURNED_ROWS, MB, Space
 from harness import wait_until
 from psycopg import errors
-from test_backup import restore, vault  # noqa: F401
+from test_backup import archived, mark, restore, vault  # noqa: F401
+from test_definitions_across_releases import change_program
 from test_handoffs import import_snapshot, refusal, restart_with_retention
 from test_monitoring import metrics
 from test_recover import lose_two_disks
@@ -134,6 +135,44 @@ def test_a_backup_has_their_rows_and_a_restore_doubts_their_names(
     restored = restore()
     await_cleanup(restored)
     check_that_only_the_token_gives(restored, [(1,)])
+
+
+def test_a_restore_to_a_time_has_those_of_that_moment(archived, vault, restore):  # noqa: F811
+    keep(archived, "dropped_later")
+    mark(archived, 5)
+    (moment,), = archived.rows("SELECT clock_timestamp()::text")
+    drop(archived, "dropped_later")
+    keep(archived, "kept_later")
+    mark(archived, 6)
+    vault.wait_for(archived)
+    restored = restore("--time", moment)
+    assert restored.rows("SELECT name FROM baton_snapshots") == [("dropped_later",)]
+
+
+def test_tokens_pass_between_releases_and_a_left_over_one_cannot_write(start_cluster, build):
+    """A token of 0.6.0 does not say when it was exported, so it stands for an old one."""
+    def write_through(token):
+        with cluster.connect() as session:
+            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            session.execute(f"SET TRANSACTION SNAPSHOT '{token}'")
+            session.execute("INSERT INTO t VALUES (2)")
+
+    cluster = start_cluster(program="baton-0.6.0")
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n; CREATE ROLE reader")
+    old_tokens = keep(cluster, "old"), cluster.rows("SELECT pg_export_snapshot()")[0][0]
+    change_program(cluster, build / "baton")
+    for token in ("old", *old_tokens):
+        assert rows_in(cluster, token) == [(1,)]
+        with pytest.raises(errors.ReadOnlySqlTransaction):
+            write_through(token)
+    with cluster.connect() as session, pytest.raises(errors.InsufficientPrivilege):
+        session.execute("SET ROLE reader")
+        import_snapshot(session, "old")
+
+    new_tokens = keep(cluster, "new"), cluster.rows("SELECT pg_export_snapshot()")[0][0]
+    change_program(cluster, build / "baton-0.6.0")
+    for token in ("new", *new_tokens):
+        assert rows_in(cluster, token) == [(1,)]
 
 
 def test_they_and_their_roles_wait_for_cluster_version_6(start_cluster, build, baton):

@@ -74,7 +74,9 @@ def test_kept_snapshots_get_chunks_of_their_own_which_changes_do_not_spoil(stand
     standalone.psql(f"{TABLE}; {new_rows(f'0, {2 * ROWS}, 2')}")
     report = "SELECT count(*), sum(amount), max(day) FROM payments"
     kept = {}
-    with standalone.connect() as writer:
+    with standalone.connect() as writer, standalone.connect() as exporter:
+        exporter.execute("BEGIN")  # Only an open exporter's snapshot can be written through.
+        token, = exporter.execute("SELECT pg_export_snapshot()").fetchone()
         for name in "abc":
             writer.execute(f"SELECT baton_keep_snapshot('{name}', '1 hour')")
             kept[name] = writer.execute(report).fetchall()
@@ -90,7 +92,7 @@ def test_kept_snapshots_get_chunks_of_their_own_which_changes_do_not_spoil(stand
                                    f"SET TRANSACTION SNAPSHOT '{name}'")
                     assert reader.execute(report).fetchall() == rows
         assert counter(writer, "chunks_made") == made and counter(writer, "stripes_read") > read
-        writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT 'a'")
+        writer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{token}'")
         writer.execute(new_rows("-5, -1"))
         assert writer.execute(report).fetchone()[0] == kept["a"][0][0] + 5
         assert_like_plain_rows(writer, random)

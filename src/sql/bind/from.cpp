@@ -368,7 +368,14 @@ class FromBinder {
     const auto* first = functions.calls.front()->as<ast::FunctionCall>();
     if (const std::optional<BoundQuery> past = bind_past_rows(scope_, functions, item.alias)) {
       auto& entry = add_entry(EntryKind::kFunction, first->name.name, past->columns, item.alias);
-      entry.row_type = types::row_type_of(past->rel->as<bound::ExpandSets>()->past_of->oid);
+      const catalog::Table& table = *past->rel->as<bound::ExpandSets>()->past_of;
+      // Today's table takes its own privileges, on top of those that the snapshot's does.
+      const std::size_t need = binder_.need(table, catalog::kSelect);
+      for (std::size_t next = 0; const catalog::ColumnPosition position : table.live_columns()) {
+        entry.columns[next].need = need;
+        entry.columns[next++].position = position;
+      }
+      entry.row_type = types::row_type_of(table.oid);
       entry.may_not_fit_row_type = true;
       return past->rel;
     }

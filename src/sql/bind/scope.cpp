@@ -49,7 +49,8 @@ RangeEntry& Scope::add_table(const catalog::Table& table, std::string_view alias
       entry.columns.push_back({.name = table.columns[i].name,
                                .id = ids[i],
                                .origin = {table.oid, static_cast<std::int16_t>(i + 1)},
-                               .need = need});
+                               .need = need,
+                               .position = static_cast<catalog::ColumnPosition>(i)});
     }
   }
   return add_entry(std::move(entry));
@@ -61,7 +62,7 @@ ExprPtr Scope::value_of(const ScopeColumn& column) const {
 
 void Scope::need_to_read(const ScopeColumn& column) const {
   if (column.need) {
-    binder.need_column(*column.need, column.origin.number - 1);
+    binder.need_column(*column.need, column.position);
   }
 }
 

@@ -27,7 +27,8 @@ struct ScopeColumn {
   Origin origin;
   std::uint32_t source = 0;  // The entry that first had it. A join repeats its inputs' columns.
   std::optional<std::uint32_t> need;  // For a relation's column: the SELECT that reading it takes.
-  int used_at = -1;                   // The offset of its first use outside an aggregate.
+  catalog::ColumnPosition position = 0;  // In that relation.
+  int used_at = -1;                      // The offset of its first use outside an aggregate.
 };
 
 // One table, view, subquery, function or join of a FROM clause.

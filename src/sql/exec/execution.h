@@ -104,6 +104,8 @@ struct ExplainOptions {
   bool costs = true;
   bool timing = true;
   bool json = false;
+  // The reader may not see all that the plan reads, so no count may depend on those values.
+  bool is_blind = false;
 };
 
 // The lines of EXPLAIN's text format, or one value in JSON.

@@ -105,6 +105,12 @@ struct Averages {
   double rows;
 };
 
+// Only the top step's rows are all the reader's.
+ExplainOptions for_children(ExplainOptions options) {
+  options.analyze &= !options.is_blind;
+  return options;
+}
+
 std::string figures(const Shown& step, const ExplainOptions& options) {
   std::string text;
   if (options.costs) {
@@ -139,7 +145,7 @@ void add_lines(const Shown& step, std::size_t indent, const ExplainOptions& opti
         fmt::format("{:{}}{}: {}", "", inner, detail.label, fmt::join(detail.items, ", ")));
   }
   for (const Shown& child : step.children) {
-    add_lines(child, inner, options, lines);
+    add_lines(child, inner, for_children(options), lines);
   }
 }
 
@@ -183,7 +189,7 @@ Json to_json(const Shown& step, const ExplainOptions& options) {
     value = detail.is_list ? Json(detail.items) : Json(earlier + detail.items.front());
   }
   for (const Shown& child : step.children) {
-    json["Plans"].push_back(to_json(child, options));
+    json["Plans"].push_back(to_json(child, for_children(options)));
   }
   return json;
 }
@@ -192,14 +198,20 @@ Json to_json(const Shown& step, const ExplainOptions& options) {
 
 std::vector<std::string> explain(const plan::PlanPtr& generic, const Context& context,
                                  const ExplainOptions& options) {
-  const plan::PlanPtr plan = generic->use_of_values == plan::UseOfValues::kNone
+  const plan::PlanPtr plan = options.is_blind ? plan::plan_blindly(generic, context.view)
+                             : generic->use_of_values == plan::UseOfValues::kNone
                                  ? generic
                                  : plan::plan_for_values(generic, context.parameters, context.view);
   Activity activity;
   const Deadline began = Clock::now();
   plan::ParallelPlan parallel;
   if (options.analyze || Run::may_split(*plan, context)) {
-    Run run(*plan, context, &activity);
+    Context own = context;
+    if (options.is_blind) {  // The work would be split by the sizes of key ranges.
+      own.parallelism = {.helpers = 0};
+      own.replicas = nullptr;
+    }
+    Run run(*plan, own, &activity);
     parallel = run.parallel();
     while (options.analyze && run.next(kBatchRows)) {
     }

@@ -33,6 +33,7 @@ bool GroupedAnswers::fill() {
             .functions = state_.functions,
             .work_left = state_.work_left,
             .activity = state_.activity,
+            .past_snapshots = state_.past_snapshots,
             .stack = state_.stack,
             .ctes = state_.ctes,
             .parallel = state_.parallel};

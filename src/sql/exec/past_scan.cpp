@@ -1,6 +1,7 @@
 #include "sql/exec/past_scan.h"
 
 #include "sql/exec/operator.h"
+#include "txn/token.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -33,7 +34,7 @@ class PastScan final : public Operator {
     if (!rows_ || snapshot.as_bytes() != named_) {
       rows_.reset();
       named_ = snapshot.as_bytes();
-      rows_ = state_.functions.host_as<PastHost>().open_past(*state_.plan, node_, named_);
+      rows_ = state_.functions.host_as<PastHost>().open_past(*state_.plan, node_, imported());
     }
     bytes_.reset();
     values_.clear();
@@ -41,6 +42,22 @@ class PastScan final : public Operator {
       values_.push_back(argument->scalar(arena_).copy_to(bytes_));
     }
     rows_->start(values_);
+  }
+
+  // A statement resolves a name once, and holds its snapshot to the end. A token never stands for
+  // another, so one that goes through very many holds only the first.
+  std::shared_ptr<PastSnapshot> imported() {
+    constexpr std::size_t kMostTokensHeld = 1000;
+    PastSnapshots& held = *state_.past_snapshots;
+    if (const auto found = held.find(named_); found != held.end()) {
+      return found->second;
+    }
+    std::shared_ptr<PastSnapshot> snapshot =
+        state_.functions.host_as<PastHost>().import_past(named_);
+    if (held.size() < kMostTokensHeld || !txn::looks_like_token(named_)) {
+      held.emplace(named_, snapshot);
+    }
+    return snapshot;
   }
 
   bool release() override {

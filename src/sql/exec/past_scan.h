@@ -10,7 +10,13 @@
 
 namespace baton::sql::exec {
 
-// One table in one snapshot, which it holds for as long as it lives.
+// It is held for as long as this lives.
+class PastSnapshot {
+ public:
+  virtual ~PastSnapshot() = default;
+};
+
+// One table in one snapshot, which it holds too.
 class PastRows : public RowSource {
  public:
   // Starts, or starts again, with values for the step's arguments. Those must last until the next.
@@ -21,10 +27,11 @@ class PastHost {
  public:
   virtual ~PastHost() = default;
 
-  // For a node of that plan, both of which must outlive the result. `snapshot` is a token or a
-  // name.
+  // Takes a token or a name.
+  virtual std::shared_ptr<PastSnapshot> import_past(std::string_view snapshot) = 0;
+  // For a node of that plan, both of which must outlive the result.
   virtual std::unique_ptr<PastRows> open_past(const plan::Plan& plan, const plan::Node& node,
-                                              std::string_view snapshot) = 0;
+                                              std::shared_ptr<PastSnapshot> snapshot) = 0;
 };
 
 }  // namespace baton::sql::exec

@@ -33,6 +33,7 @@ Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
   }
   state_.plan = &plan;
   state_.activity = activity;
+  state_.past_snapshots = &past_snapshots_;
   set_context(context);
   if (may_split(plan, context)) {
     split();
@@ -124,6 +125,9 @@ void Run::finish_writes() {
 }
 
 bool Run::rest() {
+  if (!past_snapshots_.empty()) [[unlikely]] {
+    past_snapshots_.clear();
+  }
   return !failed_ && !state_.parallel.root && root_->rest() && rest_subqueries(state_);
 }
 

@@ -31,6 +31,7 @@ class Run {
   void split();
   void finish_writes();
 
+  PastSnapshots past_snapshots_;
   State state_;
   OperatorPtr root_;
   std::optional<Picker> output_;

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -23,8 +24,12 @@
 namespace baton::sql::exec {
 
 class GroupedAnswers;
+class PastSnapshot;
 class StoredRows;
 class SubqueryRun;
+
+// Those of baton_rows_at(), by name or token.
+using PastSnapshots = absl::flat_hash_map<std::string, std::shared_ptr<PastSnapshot>>;
 
 // For EXPLAIN ANALYZE.
 struct NodeActivity {
@@ -82,6 +87,7 @@ struct State {
   std::uint64_t rows_changed = 0;
   double work_left = kEndlessWork;
   Activity* activity = nullptr;
+  PastSnapshots* past_snapshots = nullptr;  // The run's. No lane reads the past.
   plan::StackLimit stack;
   runtime::Pace pace;  // Of function calls.
 

@@ -558,7 +558,7 @@ double Estimator::group_count(std::span<const ColumnId> keys, double input_rows)
 }
 
 std::optional<double> Estimator::measure_range(const TableScan& scan) {
-  bool known = true;
+  bool known = !plan_.is_blind;
   const auto value_of = [&](const ExprPtr& expr) {
     const std::optional<types::Value> value = preview(*expr);
     known &= value.has_value();

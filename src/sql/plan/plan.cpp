@@ -59,6 +59,14 @@ void plan_within_stack(Plan& plan, const txn::View& view) {
   }
 }
 
+std::shared_ptr<Plan> start_again(const PlanPtr& generic) {
+  auto plan = std::make_shared<Plan>();
+  plan->catalog = generic->catalog;
+  static_cast<bound::StatementParts&>(plan->statement) = generic->statement;
+  plan->generic = generic;
+  return plan;
+}
+
 PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> parameters,
                     const txn::View& view) {
   plan->statement.root =
@@ -99,13 +107,16 @@ PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const
   return finish_plan(std::move(plan), {}, view);
 }
 
+PlanPtr plan_blindly(const PlanPtr& generic, const txn::View& view) {
+  const std::shared_ptr<Plan> plan = start_again(generic);
+  plan->is_blind = true;
+  return finish_plan(plan, {}, view);
+}
+
 PlanPtr plan_for_values(const PlanPtr& generic, std::span<const types::Value> parameters,
                         const txn::View& view) {
-  auto plan = std::make_shared<Plan>();
-  plan->catalog = generic->catalog;
-  static_cast<bound::StatementParts&>(plan->statement) = generic->statement;
+  std::shared_ptr<Plan> plan = start_again(generic);
   plan->statistics = generic->statistics;
-  plan->generic = generic;
   return finish_plan(std::move(plan), parameters, view);
 }
 

@@ -87,6 +87,7 @@ struct Plan {
   bool has_calls_in_order = false;  // So even a stable call may change from row to row.
   bool is_volatile = false;         // It matters when, and how far, it runs.
   bool consumes_changes = false;    // Of a slot, which loses those that a run has asked for.
+  bool is_blind = false;            // Its estimates owe nothing to the values in its tables.
   bool is_large = false;            // It may be worth running in parallel.
 
   UseOfValues use_of_values = UseOfValues::kNone;
@@ -100,6 +101,9 @@ using PlanPtr = std::shared_ptr<const Plan>;
 // node's statistics come from the sizes of key ranges alone.
 PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const txn::View& view,
                   Statistics* statistics = nullptr);
+
+// One that may be shown to a role which cannot read all that it does.
+PlanPtr plan_blindly(const PlanPtr& generic, const txn::View& view);
 
 // A plan for one run, which the values must outlive.
 PlanPtr plan_for_values(const PlanPtr& generic, std::span<const types::Value> parameters,

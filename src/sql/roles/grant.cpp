@@ -296,6 +296,21 @@ void run(Edit& edit, const ast::Grant& statement) {
       Change(edit, statement, target).run();
     }
   }
+  if (statement.revoke && statement.all_in_schemas && !statement.grant_option &&
+      securable_of(statement) != Securable::kSequence) {
+    Privileges privileges = 0;
+    for (const ast::Grant::Privilege& privilege : statement.privileges) {
+      const Privileges all = catalog::all_privileges(securable_of(statement));
+      if (privilege.columns.empty()) {
+        privileges |= privilege.name.empty()
+                          ? all
+                          : catalog::find_privilege(privilege.name).value_or(0) & all;
+      }
+    }
+    for (const Oid grantee : read_grantees(edit, statement)) {
+      revoke_from_dropped(edit, grantee, privileges);
+    }
+  }
 }
 
 }  // namespace baton::sql::roles

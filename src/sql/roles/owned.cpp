@@ -1,5 +1,6 @@
 // Everything that mentions a role, and the statements that clear the way for dropping it.
 #include <algorithm>
+#include <limits>
 
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/enums.h"
@@ -137,7 +138,11 @@ void remove_grantee(Acl& acl, Oid role) {
 void revoke_everything(Edit& edit, Oid role) {
   const CatalogPtr newest = edit.catalog();
   for (const Access* found : live_accesses(*newest)) {
-    if (!grants_mention(*newest, *found, role) || !edit.authority(*newest).owns(found->object)) {
+    const auto mentions_role = [&](const Acl& acl) { return catalog::mentions(acl, role); };
+    // Old snapshots still read dropped columns.
+    const bool has_grants =
+        grants_mention(*newest, *found, role) || std::ranges::any_of(found->columns, mentions_role);
+    if (!has_grants || !edit.authority(*newest).owns(found->object)) {
       continue;
     }
     Access access = ddl::lock_access(edit, found->object);
@@ -226,6 +231,7 @@ void run(Edit& edit, const ast::DropOwned& statement) {
   drop_objects(edit, roles, statement.cascade);
   for (const Oid role : roles) {
     revoke_everything(edit, role);
+    revoke_from_dropped(edit, role, std::numeric_limits<catalog::Privileges>::max());
     remove_from_defaults(edit, role);
     ddl::remove_from_policies(edit, role);
   }

@@ -34,4 +34,7 @@ void apply(catalog::Acl& acl, const ast::Grant& statement, Oid grantee, Oid gran
 // owned.cpp. Describes each thing that keeps the role from being dropped.
 std::vector<std::string> dependents_of(const Edit& edit, Oid role);
 
+// Takes the privileges from the role, on every dropped object that the current role owns.
+void revoke_from_dropped(Edit& edit, Oid role, catalog::Privileges privileges);
+
 }  // namespace baton::sql::roles

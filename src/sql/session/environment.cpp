@@ -351,6 +351,11 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   const catalog::Authority& role = identity.authority_of(actor);
   identity.require(plan.statement, *plan.catalog, role);
   require_policy_routines(identity, plan.statement.policies, *plan.catalog, role);
+  if (const std::optional<PastAccess>& past = block.imported(); past && past->goes_back())
+      [[unlikely]] {
+    past->require_privilege(identity.rights());
+    PastAccess::require_of_successors(plan.statement.needs, *plan.catalog, identity.newest(), role);
+  }
   if (used_rights != nullptr) [[unlikely]] {
     used_rights->note_statement(identity, plan.statement, *plan.catalog, role);
   }

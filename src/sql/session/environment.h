@@ -153,8 +153,9 @@ class Environment final : public system::Host,
     return domain_checks_.fit(*this, value, type, context);
   }
   // In queries/past_rows.cpp.
+  std::shared_ptr<exec::PastSnapshot> import_past(std::string_view snapshot) override;
   std::unique_ptr<exec::PastRows> open_past(const plan::Plan& plan, const plan::Node& node,
-                                            std::string_view snapshot) override;
+                                            std::shared_ptr<exec::PastSnapshot> snapshot) override;
   // routines/row_versions.cpp has these two.
   bool spans_a_schema_change() override;
   void realign(std::vector<types::Field>& fields, catalog::Oid origin, types::TypeId row_type,

@@ -113,10 +113,28 @@ void pg_shadow_rows(const VirtualContext& context, RowSink& sink) {
   user_rows(context, sink, true);
 }
 
+// A policy or a view may ask it who its reader is. So an old snapshot lacks those of the reader's
+// own memberships that have been revoked since.
 void pg_auth_members_rows(const VirtualContext& context, RowSink& sink) {
+  const catalog::Rights& then = context.catalog.rights();
+  const catalog::Rights& newest = context.facts.authority().rights();
+  const auto is_revoked = [&](catalog::Oid member, catalog::Oid role) {
+    const auto reaches_member = [&](catalog::Oid reader) {
+      const Authority* was = then.find(reader);
+      return was != nullptr && !was->is_superuser() && was->is_member_of(member);
+    };
+    const Authority* now = newest.find(member);
+    return (now == nullptr ||
+            std::ranges::count(now->role().member_of, role, &catalog::Membership::role) == 0) &&
+           (reaches_member(context.facts.current_role()) ||
+            reaches_member(context.facts.session_role()));
+  };
   RowBuilder rows(context, sink);
-  for (const Authority& member : context.catalog.rights().roles()) {
+  for (const Authority& member : then.roles()) {
     for (const catalog::Membership& membership : member.role().member_of) {
+      if (is_revoked(member.role().oid, membership.role)) {
+        continue;
+      }
       rows.add({{"roleid", membership.role},
                 {"member", member.role().oid},
                 {"grantor", membership.grantor},

@@ -192,7 +192,9 @@ void Identity::require_in_snapshot(const catalog::Need& need, const Authority& a
   const catalog::RowSecurity& security = newest != nullptr ? newest->row_security
                                          : last            ? *last
                                                            : table.row_security;
-  if (actor.is_bound_by(security, table.oid) && security != table.row_security) {
+  if (actor.is_bound_by(security, table.oid) &&
+      (security != table.row_security ||
+       !catalog::policies_decide_as_before(table, snapshot, *catalog_))) {
     throw catalog::outdated_shape(table.name);
   }
 }

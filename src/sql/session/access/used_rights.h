@@ -25,6 +25,9 @@ class UsedRights {
   void note_call(catalog::Oid role, catalog::Oid routine) {
     privileges_.insert({.role = role, .object = routine, .any_of = catalog::kExecute});
   }
+  void note_privileges_of(catalog::Oid role, catalog::Oid other) {
+    privileges_.insert({.role = role, .on = catalog::UsedRight::On::kInherited, .object = other});
+  }
   // Throws 42501 if it had become an invoker before this fetch, which the cursor's catalog lacks.
   void note_definer(catalog::Oid routine, catalog::Oid owner);
   // A yes of pg_has_role or its kin. It counts only if a policy or a view could have asked.

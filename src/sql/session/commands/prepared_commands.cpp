@@ -67,6 +67,15 @@ exec::ExplainOptions read_options(const ast::Options& options) {
   return chosen;
 }
 
+// Through a view, or under a policy.
+bool reads_hidden_values(const plan::Plan& plan, const catalog::Authority& reader) {
+  return std::ranges::any_of(plan.statement.needs, [&](const catalog::Need& need) {
+    return (need.privilege & catalog::kSelect) != 0 &&
+           need.table->kind != catalog::TableKind::kView &&
+           (!reader.meets(need) || reader.is_bound_by_policies(*need.table));
+  });
+}
+
 // A plan that is only shown needs neither locks nor a transaction that can write.
 txn::View open_for_explain(Environment& env, Prepared& query, bool runs) {
   if (runs) {
@@ -114,13 +123,19 @@ bool asks_for_json(const ast::Options& explain_options) {
 }
 
 void start(Environment& env, Portal& portal, const ast::Explain& explain) {
-  const exec::ExplainOptions options = read_options(explain.options);
+  exec::ExplainOptions options = read_options(explain.options);
   const auto* execute = std::get_if<ast::Execute>(&explain.subject);
   const PreparedPtr query =
       execute != nullptr ? bind_arguments(env, portal, *execute) : portal.statement()->inner();
   const txn::View view = open_for_explain(env, *query, options.analyze);
   const StatementFrame::Running running(env.frame(), query->planned()->plan->catalog, view,
                                         &query->planned()->plan->written_tables);
+  options.is_blind = reads_hidden_values(*query->planned()->plan, env.authority());
+  if (options.is_blind) {
+    env.notice(SqlError(sqlstate::kSuccessfulCompletion, "this plan was made without statistics")
+                   .with_detail("The statement reads rows or columns that you may not. Outside "
+                                "EXPLAIN it can get another plan."));
+  }
   auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
   try {
     for (const std::string& line : exec::explain(

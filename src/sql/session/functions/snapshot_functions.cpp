@@ -48,7 +48,8 @@ std::string keep_snapshot(types::Row row) {
   if (env.running_view() == nullptr) {
     throw unsupported("baton_keep_snapshot() outside a query");
   }
-  std::string token = env.block.export_snapshot(*env.running_view());
+  std::string token = as_lasting(env.engine.store, env.block.export_snapshot(*env.running_view()),
+                                 env.identity.current_role());
   const std::chrono::microseconds micros(
       static_cast<std::int64_t>(std::clamp<__int128_t>(lifetime.span(), 0, INT64_MAX)));
   note_snapshot_changed(
@@ -70,7 +71,9 @@ std::string snapshot_at(const Call& call, std::int64_t time) {
   Environment& env = env_of(call);
   require_role(env, catalog::kReadHistoryRole, "read the history");
   constexpr std::int64_t kFarOff = INT64_MAX / 4;  // Infinite times must not overflow.
-  return env.engine.store.kept().token_at(std::clamp(time, -kFarOff, kFarOff) + kUnixMicrosAtEpoch);
+  txn::Store& store = env.engine.store;
+  return as_lasting(
+      store, store.kept().token_at(std::clamp(time, -kFarOff, kFarOff) + kUnixMicrosAtEpoch));
 }
 
 }  // namespace
@@ -103,7 +106,8 @@ void kept_snapshot_rows(const catalog::VirtualContext& context, catalog::RowSink
   }
   for (const auto& [kept, state, bytes] : listed) {
     const txn::Snapshot& snapshot = kept.snapshot;
-    const std::string token = state == State::kLost ? "" : store.kept().token_of(kept);
+    const std::string token =
+        state == State::kLost ? "" : as_lasting(store, store.kept().token_of(kept), kept.owner);
     const std::string owner = env.identity.rights().name_of(kept.owner);
     rows.add({{"name", kept.name},
               {"owner", owner},

@@ -7,10 +7,10 @@
 #include "runtime/lock_holders.h"
 #include "sql/bind/bind.h"
 #include "sql/parse/parse.h"
+#include "sql/session/access/past_access.h"
+#include "sql/session/access/used_rights.h"
 #include "sql/session/environment.h"
 #include "sql/session/queries/past_columns.h"
-#include "txn/kept_snapshots.h"
-#include "txn/token.h"
 
 namespace baton::sql {
 namespace {
@@ -56,23 +56,46 @@ void narrow_past_query(bound::Statement& statement, const plan::Node& node) {
   }
 }
 
-txn::View import_past(Environment& env, txn::Transaction& importer, std::string_view snapshot) {
-  importer.begin(txn::Isolation::kRepeatableRead);
-  importer.import_snapshot(txn::looks_like_token(snapshot)
-                               ? std::string(snapshot)
-                               : env.engine.store.kept().token_named(snapshot));
-  return importer.begin_statement(txn::Transaction::Intent::kRead);
-}
+class ImportedPast final : public exec::PastSnapshot {
+ public:
+  ImportedPast(Environment& env, std::string_view snapshot)
+      : access_(env.engine.store, snapshot, env.identity.rights().acting(env.frame().reader)),
+        reminder_{env.transaction},
+        importer_(env.engine.store, holder_name(env.activity.report().pid)),
+        view_(import()),
+        catalog_(env.engine.catalogs.committed(view_)) {}
+
+  const PastAccess& access() const { return access_; }
+  const txn::View& view() const { return view_; }
+  const catalog::CatalogPtr& catalog() const { return catalog_; }
+
+ private:
+  txn::View import() {
+    importer_.begin(txn::Isolation::kRepeatableRead);
+    importer_.import_snapshot(access_.token());
+    return importer_.begin_statement(txn::Transaction::Intent::kRead);
+  }
+
+  const PastAccess access_;
+  // The importer's end tells the scheduler that this task holds no lock.
+  struct LockReminder {
+    ~LockReminder() { runtime::note_holding_locks(own.id() != TxnId{}); }
+    const txn::Transaction& own;
+  } reminder_;
+  txn::Transaction importer_;
+  const txn::View view_;
+  const catalog::CatalogPtr catalog_;
+};
 
 class PastQuery final : public exec::PastRows {
  public:
   PastQuery(Environment& env, const plan::Plan& outer, const plan::Node& node,
-            std::string_view snapshot)
+            std::shared_ptr<const ImportedPast> snapshot)
       : env_(env),
         reader_(env.frame().reader),
-        importer_(env.engine.store, holder_name(env.activity.report().pid)),
-        view_(import_past(env, importer_, snapshot)),
-        catalog_(env.engine.catalogs.committed(view_)) {
+        snapshot_(std::move(snapshot)),
+        view_(snapshot_->view()),
+        catalog_(snapshot_->catalog()) {
     in_past([&] {
       const plan::PastScan& scan = *node.as<plan::PastScan>();
       query_ = parse_query(query_of_past(*scan.table, scan.positions, *outer.catalog, *catalog_));
@@ -82,6 +105,7 @@ class PastQuery final : public exec::PastRows {
           plan::make_plan(std::move(statement), catalog_, view_, &env.engine.statistics));
       env.refresh_identity();
       env.authorize(execution_->plan(), {.owner = reader_});
+      require_rights_of_today();
     });
   }
   ~PastQuery() override { execution_->finish(); }
@@ -103,6 +127,16 @@ class PastQuery final : public exec::PastRows {
   }
 
  private:
+  void require_rights_of_today() {
+    const catalog::Rights& rights = env_.identity.rights();
+    PastAccess::require_of_successors(execution_->plan().statement.needs, *catalog_,
+                                      env_.identity.newest(), rights.acting(reader_));
+    const std::optional<catalog::Oid> role = snapshot_->access().require_privilege(rights);
+    if (role && env_.used_rights != nullptr) {
+      env_.used_rights->note_privileges_of(reader_, *role);
+    }
+  }
+
   // A policy's functions see the past too, unless they are volatile. A cursor that one of them
   // leaves open would outlive the view.
   void in_past(absl::FunctionRef<void()> work) {
@@ -120,25 +154,24 @@ class PastQuery final : public exec::PastRows {
 
   Environment& env_;
   const catalog::Oid reader_;  // The role that the outer statement was authorized for.
-  // The importer's end tells the scheduler that this task holds no lock.
-  struct LockReminder {
-    ~LockReminder() { runtime::note_holding_locks(own.id() != TxnId{}); }
-    const txn::Transaction& own;
-  } reminder_{env_.transaction};
-  txn::Transaction importer_;
-  const txn::View view_;
-  const catalog::CatalogPtr catalog_;
+  const std::shared_ptr<const ImportedPast> snapshot_;
+  const txn::View& view_;
+  const catalog::CatalogPtr& catalog_;
   ast::QueryPtr query_;
   std::optional<exec::Execution> execution_;
 };
 
 }  // namespace
 
-std::unique_ptr<exec::PastRows> Environment::open_past(const plan::Plan& plan,
-                                                       const plan::Node& node,
-                                                       std::string_view snapshot) {
+std::shared_ptr<exec::PastSnapshot> Environment::import_past(std::string_view snapshot) {
+  return std::make_shared<ImportedPast>(*this, snapshot);
+}
+
+std::unique_ptr<exec::PastRows> Environment::open_past(
+    const plan::Plan& plan, const plan::Node& node, std::shared_ptr<exec::PastSnapshot> snapshot) {
   require_stack_for_call();
-  return std::make_unique<PastQuery>(*this, plan, node, snapshot);
+  return std::make_unique<PastQuery>(*this, plan, node,
+                                     std::static_pointer_cast<ImportedPast>(std::move(snapshot)));
 }
 
 void add_past_rows_function(types::Registry& registry) {

@@ -135,6 +135,8 @@ void TransactionBlock::ended(bool committed) {
   savepoints_.clear();
   statement_mark_.reset();
   work_.clear();
+  imported_.reset();
+  exports_.clear();
   timeout_.stop();
   parts_.end_transaction(committed);
   if (env_.running_body == nullptr) {
@@ -362,9 +364,13 @@ void TransactionBlock::import_snapshot(std::string_view token) {
                    "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
                    "REPEATABLE READ");
   }
-  env_.transaction.import_snapshot(txn::looks_like_token(token)
-                                       ? std::string(token)
-                                       : env_.engine.store.kept().token_named(token));
+  PastAccess access(env_.engine.store, token, env_.authority());
+  if (access.goes_back()) {
+    modes_.read_only = true;
+    follow_modes();
+  }
+  env_.transaction.import_snapshot(access.token());
+  imported_ = std::move(access);
   queried_ = true;
 }
 
@@ -377,13 +383,26 @@ std::string TransactionBlock::export_snapshot(const txn::View& view) {
         .with_detail("The transaction uses a table's newer shape, which importers could not see.")
         .with_hint("Export the snapshot before the first change or row lock.");
   }
-  return env_.transaction.export_snapshot(view);
+  txn::Store& store = env_.engine.store;
+  std::string token = env_.transaction.export_snapshot(view);
+  if (imported_) {
+    token = txn::with_origin(store.forest(), token, imported_->origin());
+  }
+  if (!imported_ || !imported_->goes_back()) {
+    exports_.push_back(store.kept().note_exporter(token));
+  }
+  return token;
 }
 
 void TransactionBlock::require_writable(std::string_view command) const {
   if (modes_.read_only) {
-    throw SqlError(sqlstate::kReadOnlySqlTransaction,
+    SqlError error(sqlstate::kReadOnlySqlTransaction,
                    "cannot execute {} in a read-only transaction", command);
+    if (imported_ && imported_->goes_back()) {
+      error.detail = "It has imported a snapshot of the past.";
+      error.hint = "To write what that has, read it with baton_rows_at().";
+    }
+    throw std::move(error);
   }
 }
 

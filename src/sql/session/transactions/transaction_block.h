@@ -13,6 +13,7 @@
 #include "runtime/heap_kept.h"
 #include "runtime/task.h"
 #include "sql/ast/statement.h"
+#include "sql/session/access/past_access.h"
 #include "sql/session/transactions/carried_rows.h"
 #include "sql/session/transactions/own_changes.h"
 #include "sql/session/transactions/transaction_parts.h"
@@ -89,6 +90,7 @@ class TransactionBlock {
 
   void import_snapshot(std::string_view token);
   std::string export_snapshot(const txn::View& view);
+  const std::optional<PastAccess>& imported() const { return imported_; }
 
   // Each takes the command's name for its message.
   void require_writable(std::string_view command) const;
@@ -143,6 +145,8 @@ class TransactionBlock {
   std::vector<Savepoint> savepoints_;
   std::optional<Savepoint> statement_mark_;
   std::vector<std::shared_ptr<const void>> work_;
+  std::optional<PastAccess> imported_;
+  std::vector<std::shared_ptr<const void>> exports_;
   Lsn last_commit_{};
   runtime::Timeout timeout_;
   std::optional<Duration> time_limit_;

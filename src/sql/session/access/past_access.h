@@ -1,0 +1,50 @@
+// What a role may do through a snapshot that it imports. Every import by SQL goes through here.
+//
+// In PostgreSQL an old snapshot needs a transaction that has been open since then. Here a kept
+// snapshot or the history lets anyone go back, to when a policy or a check still let them in.
+//
+// Invariant: an import that goes back in that way changes nothing, and neither does an import of
+// what it exports. A kept or historical snapshot also takes a privilege, for as long as it is read.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "catalog/catalog.h"
+#include "txn/token.h"
+
+namespace baton::sql {
+
+class PastAccess {
+ public:
+  // `snapshot` is a token or a name. Throws 42501 if the role may not import it, and as
+  // KeptSnapshots::token_named() and txn::origin_of() do.
+  PastAccess(txn::Store& store, std::string_view snapshot, const catalog::Authority& importer);
+
+  const std::string& token() const { return token_; }
+  const txn::TokenOrigin& origin() const { return origin_; }
+  // Whether it is kept or historical, or may have outlasted its exporter only by one that is.
+  bool goes_back() const { return goes_back_; }
+  catalog::Oid importer() const { return importer_; }
+
+  // The role whose privileges let the importer in, if it needs one. Throws 42501 if none does now.
+  std::optional<catalog::Oid> require_privilege(const catalog::Rights& newest) const;
+  // No REVOKE can name a table that was dropped. So where another has taken its name, the reader
+  // needs the same of that one. Throws 42501, or 40001 if only that one has policies.
+  static void require_of_successors(std::span<const catalog::Need> needs,
+                                    const catalog::Catalog& then, const catalog::Catalog& newest,
+                                    const catalog::Authority& reader);
+
+ private:
+  std::string token_;
+  txn::TokenOrigin origin_;
+  catalog::Oid importer_;
+  bool goes_back_;
+};
+
+// The token of a snapshot that is kept by that role or, with none, is of the history.
+std::string as_lasting(txn::Store& store, std::string_view token,
+                       catalog::Oid owner = catalog::kNoOid);
+
+}  // namespace baton::sql
