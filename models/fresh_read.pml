@@ -2,6 +2,8 @@
  *
  * Sessions share rounds of questions to the node that their replica takes for the primary. That
  * may have been deposed, and the answer may take long. The log is one line of saved commits.
+ * If the successor is a standby region that was forced, the old primary's voters still confirm it,
+ * and the replica follows the successor.
  *
  * The promise: a snapshot has every commit that was acknowledged before its statement began.
  *
@@ -10,6 +12,7 @@
  * BROKEN_EARLY_CONFIRMATION: a voter's word from before the question will do.
  * BROKEN_NO_WAIT: the session does not wait for replay.
  * BROKEN_ONCE_A_TRANSACTION: the first statement's answer serves the next.
+ * BROKEN_OLD_LINE: an answer counts though the replica no longer follows the node that gave it.
  */
 #define SESSIONS 2
 #define STATEMENTS 2
@@ -20,6 +23,7 @@ byte acknowledged; /* The last commit. */
 byte saved[2];     /* As each of the two primaries knows it. */
 byte leader;       /* To the voter. */
 bool was_confirmed;
+bool is_forced;
 byte replayed;
 byte wanted, begun, answered, position;
 
@@ -27,6 +31,7 @@ active proctype writers() {
   do
   :: saved[leader] < COMMITS -> saved[leader]++; acknowledged = saved[leader]
   :: atomic { leader == 0 -> saved[1] = saved[0]; leader = 1 }
+  :: atomic { leader == 0 -> saved[1] = saved[0]; leader = 1; is_forced = true }
   :: atomic { leader == 0 && !was_confirmed -> was_confirmed = true }
   od
 }
@@ -48,8 +53,11 @@ active proctype asker() {
      :: true ->
 #elif defined(BROKEN_EARLY_CONFIRMATION)
      :: asked == leader || was_confirmed ->
+#elif defined(BROKEN_OLD_LINE)
+     :: asked == leader || is_forced ->
 #else
-     :: asked == leader ->  /* The voter answers a question that the primary has put since. */
+     /* A voter answers a question that the primary has put since, and the replica follows that. */
+     :: (asked == leader || is_forced) && (asked == 1 || !is_forced) ->
 #endif
         position = told;
         answered = begun

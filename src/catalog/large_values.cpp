@@ -74,7 +74,7 @@ std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer po
     while (unread.size() < wanted) {
       const std::string key = chunk_key(pointer.number, chunks++);
       const std::optional<std::string_view> found = scan != nullptr ? scan->find(key)
-                                                    : view.of(tree).read(key, chunk)
+                                                    : side_tree_in(view, tree).read(key, chunk)
                                                         ? std::optional<std::string_view>(chunk)
                                                         : std::nullopt;
       if (!found) {
@@ -162,7 +162,7 @@ std::string_view LargeValueSource::read_side(TreeId tree, std::string_view row_k
     if (const std::optional<std::string_view> value = scan_->find(row_key)) {
       return arena.copy(*value);
     }
-  } else if (std::string value; view_->of(tree).read(side_key(row_key, arena), value)) {
+  } else if (std::string value; side_tree_in(*view_, tree).read(side_key(row_key, arena), value)) {
     return arena.copy(value);
   }
   throw missing_side_entry();
@@ -180,7 +180,7 @@ void LargeValueSource::read_sides(TreeId tree, std::span<std::string_view> keys,
     key = side_key(key, arena);
   }
   std::vector<std::optional<std::string_view>> values(keys.size());
-  view_->of(tree).read_many(keys, arena, values);
+  side_tree_in(*view_, tree).read_many(keys, arena, values);
   std::ranges::transform(values, keys.begin(), [](std::optional<std::string_view> value) {
     return value ? *value : throw missing_side_entry();
   });
@@ -219,10 +219,11 @@ void LargeValueChanges::write_side_entry(txn::Transaction& transaction, const tx
     transaction.erase(view, tree, side_key(old_key), txn::Basis::kNewest, unused);
   }
   if (!side_.empty()) {
-    put_side_entry(transaction, view, tree, {side_key(new_key), side_},
-                   is_replaced      ? Expect::kEntry
-                   : is_key_unused_ ? Expect::kUnusedKey
-                                    : Expect::kNone);
+    using enum txn::Expect;
+    const std::string key = side_key(new_key);
+    const txn::Entry entry{key, side_};
+    const txn::Expect if_new = is_key_unused_ ? kUnusedKey : kNone;
+    transaction.put_for_rows(view, tree, {&entry, 1}, is_replaced ? kEntry : if_new);
   }
 }
 

@@ -26,6 +26,16 @@ std::vector<const Shape*> differing_shapes(const Catalog& seen, const Catalog& n
   return shapes;
 }
 
+// Whether a name in a declaration or a cast finds the same type in both.
+bool has_same_row_type(const Table& one, const Table& other) {
+  const auto is_same = [&](ColumnPosition in_one, ColumnPosition in_other) {
+    return one.columns[in_one].name == other.columns[in_other].name &&
+           one.columns[in_one].type == other.columns[in_other].type;
+  };
+  return one.name == other.name && one.schema == other.schema &&
+         std::ranges::equal(one.live_columns(), other.live_columns(), is_same);
+}
+
 SqlError catalog_has_changed() {
   return txn::concurrent_change("schema change")
       .with_hint("The transaction might succeed if retried.");
@@ -37,6 +47,8 @@ void SchemaReads::clear() {
   if (!empty()) {
     kinds_ = 0;
     relations_.clear();
+    unlocked_.clear();
+    passed_ = {};
   }
 }
 
@@ -54,9 +66,32 @@ bool SchemaReads::has_used(const Catalog& seen, const Table& changed) const {
   });
 }
 
-bool SchemaReads::may_have_used(const Catalog& seen, const Shape& changed) const {
-  if (const auto* table = std::get_if<TablePtr>(&changed)) {
-    return has(kRoutine) && seen.find_table((*table)->oid) != nullptr;
+// Its row type is part of each definition that names it, as a check or a view may.
+bool SchemaReads::may_have_used_as_type(const Catalog& seen, Oid relation) const {
+  absl::flat_hash_set<Oid> found;
+  for (std::vector<Oid> left{relation}; !left.empty();) {
+    const Oid used = left.back();
+    left.pop_back();
+    for (const Oid user : seen.users_of(used)) {
+      const Table* table = seen.find_table(user);
+      if (table != nullptr && (table->is_type() || has_used(seen, *table))) {
+        return true;
+      }
+      if (found.insert(user).second) {
+        left.push_back(user);
+      }
+    }
+  }
+  return false;
+}
+
+bool SchemaReads::may_have_used(const Catalog& seen, const Catalog& newest,
+                                const Shape& changed) const {
+  if (const auto* table = std::get_if<TablePtr>(&changed); table && !(*table)->is_type()) {
+    const Table* was = seen.find_table((*table)->oid);
+    const Table* now = newest.find_table((*table)->oid);
+    return was != nullptr && (now == nullptr || !has_same_row_type(*was, *now)) &&
+           (has(kRoutine) || may_have_used_as_type(seen, was->oid));
   }
   if (const auto* routine = std::get_if<RoutinePtr>(&changed)) {
     return has(kRoutine) || !seen.functions().overloads((*routine)->name).empty();
@@ -67,11 +102,16 @@ bool SchemaReads::may_have_used(const Catalog& seen, const Shape& changed) const
          !std::holds_alternative<std::shared_ptr<const Subscription>>(changed);
 }
 
-void SchemaReads::require_same(const Catalog* seen, const Catalog& newest) const {
-  if (has(kAllOfNewest)) {
+void SchemaReads::require_same(const Catalog* seen, const Catalog& newest, Lsn newest_version) {
+  const std::tuple checked{newest_version, kinds_.load(), relations_.size(), unlocked_.size()};
+  const auto is_outdated = [&](const auto& read) {
+    const Table* now = newest.find_table(read.first);
+    return now == nullptr || now->revision != read.second;
+  };
+  if (has(kAllOfNewest) || std::ranges::any_of(unlocked_, is_outdated)) {
     throw catalog_has_changed();
   }
-  if (seen == nullptr) {
+  if (seen == nullptr || kinds_ == kUnlocked || checked == passed_) {
     return;
   }
   for (const Shape* shape : differing_shapes(*seen, newest)) {
@@ -79,10 +119,11 @@ void SchemaReads::require_same(const Catalog* seen, const Catalog& newest) const
         table != nullptr && has_used(*seen, **table)) {
       throw outdated_shape((*table)->name);
     }
-    if (has(kAll) || may_have_used(*seen, *shape)) {
+    if (has(kAll) || may_have_used(*seen, newest, *shape)) {
       throw catalog_has_changed();
     }
   }
+  passed_ = checked;
 }
 
 }  // namespace baton::catalog

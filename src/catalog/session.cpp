@@ -55,7 +55,7 @@ Lsn Session::check_schema_reads() {
   if (!schema_reads_.empty()) {
     const CatalogPtr seen =
         transaction_.has_snapshot() ? manager_.committed(transaction_.committed_view()) : nullptr;
-    schema_reads_.require_same(seen.get(), *manager_.committed(newest));
+    schema_reads_.require_same(seen.get(), *manager_.committed(newest), newest.schema_version());
   }
   return newest.schema_version();
 }
@@ -252,9 +252,10 @@ bool Session::adopt(const Catalog& catalog, const Table& table, const Catalog& n
 void Session::end_transaction() {
   deferred_.clear();
   temporary_.forget_unused_counters();
+  forget_dropped_sequences();
   rolled_back_to_savepoint();
   schema_reads_.clear();
-  wrote_catalog_ = logs_writes_ = has_unlogged_writes_ = false;
+  is_serializable_ = wrote_catalog_ = logs_writes_ = has_unlogged_writes_ = false;
   routines_checked_.clear();
   if (!adopted_.empty()) {
     adopted_.clear();
@@ -317,7 +318,7 @@ std::int64_t Session::next_value(const Table& sequence) {
                    rising ? "maximum" : "minimum", shape.name,
                    rising ? shape.sequence.max : shape.sequence.min);
   }
-  use.current = value;
+  set_current(shape.oid, use, value);
   last_sequence_ = shape.oid;
   return *value;
 }
@@ -350,7 +351,7 @@ void Session::set_value(const Table& sequence, std::int64_t value, bool called) 
   SequenceUse& use = use_of(shape);
   use.counter->set(transaction_, {value, called});
   if (called) {
-    use.current = value;
+    set_current(shape.oid, use, value);
   }
 }
 
@@ -358,27 +359,35 @@ CounterState Session::read_sequence(const Table& sequence) {
   return counter(sequence.sequence.counter).read(transaction_, sequence.sequence);
 }
 
-Session::DrawnValues Session::drawn_values() const {
-  DrawnValues drawn{.last_sequence = last_sequence_};
-  for (const auto& [oid, use] : sequences_) {
-    if (use.current) {
-      drawn.current.emplace_back(oid, *use.current);
-    }
+void Session::set_current(Oid sequence, SequenceUse& use, std::optional<std::int64_t> value) {
+  for (DrawnValues* mark : drawn_marks_) {
+    mark->replaced_.try_emplace(sequence, use.current);
   }
-  return drawn;
+  use.current = value;
 }
 
-void Session::restore(const DrawnValues& earlier) {
-  for (auto& [oid, use] : sequences_) {
-    use.current.reset();
+void Session::DrawnValues::restore() const {
+  for (const auto& [oid, value] : replaced_) {
+    session_.sequences_[oid].current = value;
   }
-  for (const auto& [oid, value] : earlier.current) {
-    sequences_[oid].current = value;
+  session_.last_sequence_ = last_sequence_;
+}
+
+// A pooled session may make a temporary table with a serial column for each job.
+void Session::forget_dropped_sequences() {
+  if (sequences_.size() > 2 * sequences_kept_ + 1 && drawn_marks_.empty()) [[unlikely]] {
+    absl::erase_if(sequences_, [&](const auto& each) {
+      return is_temporary(each.first) && each.first != last_sequence_ &&
+             !temporary_.has(each.first);
+    });
+    sequences_kept_ = sequences_.size();
   }
-  last_sequence_ = earlier.last_sequence;
 }
 
 void Session::discard_sequences() {
+  for (auto& [oid, use] : sequences_) {
+    set_current(oid, use, std::nullopt);
+  }
   sequences_.clear();
   last_sequence_ = kNoOid;
 }

@@ -11,13 +11,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <functional>
 #include <optional>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "catalog/catalog.h"
@@ -66,8 +66,10 @@ class Session {
   Counter& counter(CounterId id) {
     return is_temporary(raw(id)) ? temporary_.counter(id) : manager_.counters().find(id);
   }
-  // Where a serializable writer notes what it reads of the catalog. Null for any other.
-  SchemaReads* schema_reads() { return transaction_.validates_reads() ? &schema_reads_ : nullptr; }
+  // Where a transaction that is serializable on a primary notes what it reads of the catalog. Null
+  // for any other.
+  SchemaReads* schema_reads() { return is_serializable_ ? &schema_reads_ : nullptr; }
+  void set_serializable(bool is_serializable) { is_serializable_ = is_serializable; }
   // Needed only once a table has a trigger.
   void set_triggers(TriggerHost& host) { triggers_ = &host; }
   bool has_triggers() const { return triggers_ != nullptr; }
@@ -177,12 +179,26 @@ class Session {
 
   // What currval and lastval give. No rollback changes that, so whoever runs a statement again
   // without the client's knowledge restores it. The values that were drawn stay used.
-  struct DrawnValues {
-    absl::InlinedVector<std::pair<Oid, std::int64_t>, 4> current;
-    Oid last_sequence = kNoOid;
+  class DrawnValues {
+   public:
+    explicit DrawnValues(Session& session)
+        : session_(session), last_sequence_(session.last_sequence_) {
+      session.drawn_marks_.push_back(this);
+    }
+    DrawnValues(const DrawnValues&) = delete;
+    DrawnValues& operator=(const DrawnValues&) = delete;
+    ~DrawnValues() { std::erase(session_.drawn_marks_, this); }
+
+    // To what they were when this was made.
+    void restore() const;
+
+   private:
+    friend class Session;
+
+    Session& session_;
+    const Oid last_sequence_;
+    absl::flat_hash_map<Oid, std::optional<std::int64_t>> replaced_;
   };
-  DrawnValues drawn_values() const;
-  void restore(const DrawnValues& earlier);
 
  private:
   struct SequenceUse {
@@ -218,6 +234,8 @@ class Session {
   void forget_catalogs();
   const Table& lock_sequence(const Table* sequence);
   SequenceUse& use_of(const Table& sequence);
+  void set_current(Oid sequence, SequenceUse& use, std::optional<std::int64_t> value);
+  void forget_dropped_sequences();
 
   Manager& manager_;
   txn::Transaction& transaction_;
@@ -230,6 +248,7 @@ class Session {
   bool has_read_policies_ = false;
   std::function<void()> follow_actor_;
   Oid copies_for_ = kNoOid;
+  bool is_serializable_ = false;
   bool wrote_catalog_ = false;
   bool logs_writes_ = false;
   bool has_unlogged_writes_ = false;
@@ -242,7 +261,9 @@ class Session {
   absl::flat_hash_map<Oid, Adopted> adopted_;
   absl::flat_hash_map<Oid, Lsn> routines_checked_;  // For each table, against which schema version.
   absl::flat_hash_map<Oid, SequenceUse> sequences_;
+  std::size_t sequences_kept_ = 0;  // When the dropped ones were last forgotten.
   Oid last_sequence_ = kNoOid;
+  std::vector<DrawnValues*> drawn_marks_;
 };
 
 // The 40001 for a transaction whose snapshot has an outdated shape of the named relation.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "runtime/task.h"
 
 namespace baton::catalog {
 
@@ -68,7 +67,7 @@ bool read_joined(const txn::View& view, const Table& table, std::string_view key
     return false;
   }
   if (std::string side;
-      fits_side_key(key) && view.of(table.large_value_tree).read(side_key(key), side)) {
+      fits_side_key(key) && side_tree_in(view, table.large_value_tree).read(side_key(key), side)) {
     joined += side;
   }
   return true;
@@ -95,7 +94,7 @@ void SideScan::seek(std::string_view row_key) {
   if (scan_) {
     scan_->restart(range);
   } else {
-    scan_.emplace(view_.of(tree_).for_use(txn::ReadUse::kOfReadRow), range, direction_).only_read();
+    scan_.emplace(side_tree_in(view_, tree_), range, direction_).only_read();
   }
   is_placed_ = true;
 }
@@ -144,21 +143,6 @@ SideScan* SideScan::for_chunks_of(std::uint64_t number) {
   return chunks_.get();
 }
 
-void put_side_entry(txn::Transaction& transaction, const txn::View& view, TreeId tree,
-                    const txn::Entry& entry, Expect expected) {
-  if (expected == Expect::kUnusedKey && transaction.insert_unused(view, tree, entry)) {
-    return;
-  }
-  std::string unused;
-  for (bool may_exist = expected != Expect::kNone;; may_exist = !may_exist) {
-    if (may_exist ? transaction.update(view, tree, entry.key, entry.value, txn::Basis::kNewest,
-                                       unused) == txn::Outcome::kDone
-                  : transaction.insert(view, tree, entry.key, entry.value)) {
-      return;
-    }
-  }
-}
-
 txn::Entry SideInserts::take(const txn::Entry& joined) {
   const std::size_t stored = stored_bytes_of(layouts_.of(joined.value), joined.value);
   if (stored != joined.value.size()) {
@@ -168,13 +152,7 @@ txn::Entry SideInserts::take(const txn::Entry& joined) {
 }
 
 void SideInserts::write(txn::Transaction& transaction, const txn::View& view) {
-  for (std::span<const txn::Entry> left = entries_; !left.empty(); runtime::yield_point()) {
-    const std::size_t count = transaction.insert_run(view, table_.large_value_tree, left);
-    if (count == 0) {
-      put_side_entry(transaction, view, table_.large_value_tree, left.front(), Expect::kEntry);
-    }
-    left = left.subspan(std::max<std::size_t>(count, 1));
-  }
+  transaction.put_for_rows(view, table_.large_value_tree, entries_, txn::Expect::kEntry);
   clear();
 }
 

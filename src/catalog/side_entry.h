@@ -32,6 +32,12 @@ namespace baton::catalog {
 // Every side entry's key starts with this, and no large value's does.
 inline constexpr std::string_view kSideKeyPrefix = "\xFF";
 
+// The way to read a side tree, large values included. What is there changes only with its row, or
+// by a move, so no serializable writer conflicts over it.
+inline txn::TreeView side_tree_in(const txn::View& view, TreeId tree) {
+  return view.of(tree).for_use(txn::ReadUse::kOfReadRow);
+}
+
 inline Cell cell_apart() { return {types::Value::of_bytes(""), true}; }
 inline bool is_apart(const Cell& cell) { return cell.large && cell.value.as_bytes().empty(); }
 
@@ -124,12 +130,6 @@ class SideScan {
   std::uint64_t last_asked_ = 0;
   int in_a_row_ = 0;
 };
-
-// Writes the side entry of a row that the transaction has just written, whether or not it has one.
-// kUnusedKey is for a row whose own key was unused. The leaf then need not be read.
-enum class Expect : std::uint8_t { kUnusedKey, kNone, kEntry };
-void put_side_entry(txn::Transaction& transaction, const txn::View& view, TreeId tree,
-                    const txn::Entry& entry, Expect expected);
 
 // Gathers the side entries of new rows, to write them a leaf at a time.
 class SideInserts {

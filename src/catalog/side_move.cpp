@@ -317,7 +317,8 @@ void SideMove::write_note(Work& work) const {
   if (upper_) {
     ByteWriter(note).sized(*upper_);
   }
-  put_side_entry(work.transaction, work.view, tree, {kSideKeyPrefix, note}, Expect::kEntry);
+  const txn::Entry entry{kSideKeyPrefix, note};
+  work.transaction.put_for_rows(work.view, tree, {&entry, 1}, txn::Expect::kEntry);
 }
 
 }  // namespace baton::catalog

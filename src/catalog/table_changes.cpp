@@ -298,6 +298,9 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
     if (now) {
       insert_entry(context, *index, after_, *now);
     }
+    if (was && now && was->key == now->key && old_key == new_key) {
+      context.transaction().note_same_entry(index->index().tree, now->key);
+    }
   }
   for (ParentCheck* parent : update_->parents) {
     if (differ(parent->key().columns, before_, after_) ||

@@ -290,7 +290,7 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
     if (const auto holder = claim(context, *arbiter, row, stored)) {
       conflicting_row_key = *holder;
       if (arbiter != arbiters.front()) {
-        context.transaction().rollback_to(start);
+        context.transaction().rollback_to(start, txn::Rollback::kInternal);
       }
       return false;
     }

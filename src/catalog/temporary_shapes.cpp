@@ -80,8 +80,7 @@ Oid TemporaryShapes::new_oid() {
 }
 
 void TemporaryShapes::forget_unused_counters() {
-  absl::erase_if(meanings_,
-                 [&](const auto& each) { return empty() || rows()->find(each.first) == nullptr; });
+  absl::erase_if(meanings_, [&](const auto& each) { return !has(each.first); });
   if (counters_.empty() || (!empty() && counters_.size() <= 2 * rows()->size())) [[likely]] {
     return;
   }

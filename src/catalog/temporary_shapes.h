@@ -30,6 +30,7 @@ class TemporaryShapes {
   // outdated.
   bool has_been_undone() const;
   void forget_unused_counters();
+  bool has(Oid object) const { return !empty() && rows()->find(object) != nullptr; }
 
   // The hash of what a part of a relation meant when this was first asked.
   std::size_t first_meaning(Oid relation, std::size_t part, std::size_t now) {

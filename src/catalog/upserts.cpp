@@ -60,7 +60,7 @@ bool insert_in_turn(const WriteContext& context, const Table& table, const Index
     if (outcome == txn::Outcome::kDone && !arbiter.is_primary() &&
         !(transaction.newest_view().of(arbiter.tree).read(entry.key, found) &&
           found == indexed_row)) {
-      transaction.rollback_to(unlocked);
+      transaction.rollback_to(unlocked, txn::Rollback::kInternal);
     }
   }
   return insert();

@@ -160,7 +160,7 @@ void Conversation::serve() {
       const bool is_idle = channel_.is_flushed() && !skipping_to_sync_;
       session_.resume_idle_timeout();
       as_idle_time([&] { while_listening(is_idle ? session_.notifications() : nullptr, read); });
-      session_.stop_idle_timeout();
+      session_.end_wait_for_client();
     }
     if (message->type == 'X') {
       return;
@@ -181,7 +181,7 @@ void Conversation::handle(Message message) {
     if (error.ends_session) {
       throw;
     }
-    report(error);
+    report(session_.judge(error));
   } catch (const std::bad_alloc&) {
     report(SqlError(sqlstate::kOutOfMemory, "out of memory"));
   } catch (const runtime::NetworkError&) {

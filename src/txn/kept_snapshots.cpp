@@ -8,7 +8,7 @@
 #include "base/forms.h"
 #include "txn/commit_time.h"
 #include "txn/core.h"
-#include "txn/forwarded_error.h"
+#include "txn/forwarded.h"
 #include "txn/snapshot_costs.h"
 #include "txn/token.h"
 
@@ -235,33 +235,23 @@ KeptSnapshots::Reply KeptSnapshots::forward(const Request& request) {
   out.varint(request.micros);
   const auto put = [&] { return forwarder ? forwarder(bytes) : ""; };
   bytes = request.kind == Request::Kind::kFind ? lookups_.ask(bytes, put) : put();
-  if (bytes.empty()) {
-    throw no_keeper();
-  }
-  ByteReader in(bytes);
-  if (!in.varint<bool>()) {
-    throw decode_forwarded_error(in).value_or(no_keeper());
-  }
+  ByteReader in = read_forwarded(bytes, no_keeper());
   return {KeptSnapshot::decode(in), in.varint<State>(), in.varint<Lsn>()};
 }
 
 std::string KeptSnapshots::answer(std::string_view request) {
-  std::string bytes;
-  ByteWriter out(bytes);
-  try {
+  const Deadline deadline = after(kBriefWait);
+  return answer_forwarded(core_, deadline, [&](ByteWriter& out) {
     ByteReader in(request);
     const Request decoded{in.varint<Request::Kind>(), KeptSnapshot::decode(in),
                           in.varint<std::int64_t>()};
-    if (!core_.order.leading() || !admits(core_.log.version(), NewForm::kKeptSnapshots)) {
+    if (!admits(core_.log.version(), NewForm::kKeptSnapshots)) {
       throw no_keeper();
     }
-    const Reply reply = serve(decoded, after(kBriefWait));
-    reply.kept.encode(out.varint(true));
+    const Reply reply = serve(decoded, deadline);
+    reply.kept.encode(out);
     out.varint(reply.state).varint(reply.changed_at);
-  } catch (const SqlError& error) {
-    encode_forwarded_error(error, out.varint(false));
-  }
-  return bytes;
+  });
 }
 
 KeptSnapshots::Reply KeptSnapshots::serve(const Request& request, Deadline deadline) {

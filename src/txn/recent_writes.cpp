@@ -110,9 +110,9 @@ RecentWrites::Watch::Found RecentWrites::Watch::walk(Test conflicts, Lsn through
   return Found::kForgotten;
 }
 
-RecentWrites::Watch::Found RecentWrites::Watch::look(Test conflicts) const {
+RecentWrites::Watch::Found RecentWrites::Watch::look(Test conflicts, Lsn through) const {
   Place place{nullptr, offset_};
-  return walk(conflicts, Lsn{std::numeric_limits<std::uint64_t>::max()}, place);
+  return walk(conflicts, through, place);
 }
 
 RecentWrites::Watch::Found RecentWrites::Watch::pass(Test conflicts, Lsn through) {

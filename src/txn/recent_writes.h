@@ -37,14 +37,15 @@ class RecentWrites {
     ~Watch() { end(); }
 
     bool is_on() const { return writes_ != nullptr; }
-    // Tests the commits that have been appended since its position.
-    Found look(Test conflicts) const;
-    // The same for those up to `through`. If it finds nothing, it has passed them.
-    Found pass(Test conflicts, Lsn through = Lsn{std::numeric_limits<std::uint64_t>::max()});
+    // Tests the commits that have been appended since its position, up to `through`.
+    Found look(Test conflicts, Lsn through = kAll) const;
+    // The same, but if it finds nothing, it has passed them.
+    Found pass(Test conflicts, Lsn through = kAll);
     void end();
 
    private:
     friend class RecentWrites;
+    static constexpr Lsn kAll{std::numeric_limits<std::uint64_t>::max()};
     struct Place {
       std::shared_ptr<const Block> later_block;  // Null while it is in the watch's own.
       std::size_t offset;

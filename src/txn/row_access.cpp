@@ -211,7 +211,7 @@ void await_release(LockTable& locks, Locker& locker, const LockName& name, Deadl
 }
 
 // This is no wait for the row's lock, so those who hold or want only that are not in the way.
-void RowAccess::outwait_writers(std::optional<std::size_t> value_bytes) {
+void RowAccess::outwait_writers(std::optional<std::size_t> value_bytes, Writer writer) {
   TxnId awaited{};
   Deadline deadline = kNever;
   while (has_open_writer()) {
@@ -220,7 +220,7 @@ void RowAccess::outwait_writers(std::optional<std::size_t> value_bytes) {
     entry_.reset();
     if (is_open) {
       // Each of a writer's rollbacks to a savepoint wakes us, and gives us no more time.
-      if (std::exchange(awaited, stamp.writer) != stamp.writer) {
+      if (std::exchange(awaited, stamp.writer) != stamp.writer && writer == Writer::kAnyone) {
         deadline = transaction_.lock_deadline();
       }
       await_release(core_.locks, transaction_.self_.locker, stamp, deadline);
@@ -391,8 +391,10 @@ void RowAccess::write(std::uint8_t flags, std::string_view value) {
   // Only a restore changes the key for tokens. It never rolls back, and may have no other tree.
   const bool needs_copy =
       raw(row_.tree) <= tree::kFixedTrees && row_.tree != kTokenKeyTree && entry_->exists();
-  // Not so for its own version, which may rest on one that its snapshot lacks.
+  // Not so for its own version, which may rest on one that its snapshot lacks. Nor for an insert,
+  // which ON CONFLICT may take back.
   const bool replaces_snapshots = view_.snapshot_use_ != nullptr && entry_->exists() &&
+                                  !entry_->stamp().deleted() &&
                                   view_.snapshot().finished(entry_->stamp().writer);
   tree::VersionAddress version{};
   std::move(*entry_).write(begin_write(flags), value, transaction_.writes_,
@@ -501,17 +503,37 @@ std::size_t RowAccess::insert_absent(std::span<const Entry> rising) {
                                        });
 }
 
+void RowAccess::replace(std::string_view value, LockMode mode) {
+  const Stamp old = entry_->stamp();
+  const bool saved_row = old.has(Stamp::kOnSavedRow) || view_.pin().snapshot().finished(old.writer);
+  const bool keeps_keys = mode != LockMode::kUpdate && (!view_.is_own(old) || old.keeps_keys()) &&
+                          !transaction_.holds_for_update(row_);
+  const std::uint8_t kind =
+      (saved_row ? Stamp::kOnSavedRow : 0) | (saved_row == keeps_keys ? 0 : Stamp::kOnNewRow);
+  write(inherited_flags() | kind, value);
+}
+
+// The row is ours, so the only other writer that can be open here is a move.
+void RowAccess::put(std::string_view value, Expect expected) {
+  if (expected != Expect::kEntry &&
+      try_insert_unread(value, expected == Expect::kUnusedKey ? Key::kUnused : Key::kUnknown)) {
+    return;
+  }
+  latch(value.size());
+  outwait_writers(value.size(), Writer::kChore);
+  if (!entry_->exists()) {
+    insert_now(value);
+  } else if (entry_->stamp().deleted()) {
+    write(Stamp::kReborn, value);
+  } else {
+    replace(value, LockMode::kNoKeyUpdate);
+  }
+}
+
 Outcome RowAccess::update(std::string_view value, LockMode mode, Basis basis, std::string& newest) {
   const Outcome outcome = take(mode, basis, value.size(), newest);
   if (outcome == Outcome::kDone) {
-    const Stamp old = entry_->stamp();
-    const bool saved_row =
-        old.has(Stamp::kOnSavedRow) || view_.pin().snapshot().finished(old.writer);
-    const bool keeps_keys = mode != LockMode::kUpdate && (!view_.is_own(old) || old.keeps_keys()) &&
-                            !transaction_.holds_for_update(row_);
-    const std::uint8_t kind =
-        (saved_row ? Stamp::kOnSavedRow : 0) | (saved_row == keeps_keys ? 0 : Stamp::kOnNewRow);
-    write(inherited_flags() | kind, value);
+    replace(value, mode);
   }
   return outcome;
 }

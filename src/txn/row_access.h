@@ -32,6 +32,8 @@ class RowAccess {
   std::size_t insert_run(std::span<const Entry> rising);
   // The same, but it gives zero at once if the first key has an entry of any kind.
   std::size_t insert_absent(std::span<const Entry> rising);
+  // As Transaction::put_for_rows().
+  void put(std::string_view value, Expect expected);
   Outcome update(std::string_view value, LockMode mode, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
   Outcome lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest);
@@ -56,7 +58,8 @@ class RowAccess {
   // that will queue, it enters those in the lock table.
   bool is_held_elsewhere(LockMode mode, bool will_queue);
   // Under the latch. Returns with it too, once no other open writer's stamp is on the entry.
-  void outwait_writers(std::optional<std::size_t> value_bytes);
+  enum class Writer : bool { kAnyone, kChore };  // No lock timeout ends a wait for the second.
+  void outwait_writers(std::optional<std::size_t> value_bytes, Writer writer = Writer::kAnyone);
   // Returns false, having changed nothing, if the leaf must be read.
   enum class Key : bool { kUnused, kUnknown };
   bool try_insert_unread(std::string_view value, Key key);
@@ -90,6 +93,8 @@ class RowAccess {
 
   tree::Stamp begin_write(std::uint8_t flags);
   void write(std::uint8_t flags, std::string_view value);
+  // Under the latch, for a live entry that is ours to change.
+  void replace(std::string_view value, LockMode mode);
   std::uint8_t inherited_flags() const;
 
   Transaction& transaction_;

@@ -2,7 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/check.h"
+#include "runtime/task.h"
 #include "tree/descent.h"
+#include "tree/leaf_stream.h"
 #include "tree/row_loans.h"
 
 namespace baton::txn {
@@ -106,6 +109,38 @@ bool SeenStoredTree::misses_key_change(std::string_view key) const {
     if (!stamp.keeps_keys()) {
       return true;
     }
+  }
+  return false;
+}
+
+bool SeenStoredTree::misses_any_of(const Snapshot& later) const {
+  std::string buffer;
+  const auto misses = [&](tree::Stamp stamp) {
+    for (; !view_.sees(stamp); view_.step_stamp_back(stamp, buffer, false, nullptr, {})) {
+      if (later.finished(stamp.writer)) {
+        return true;
+      }
+      if (stamp.previous == tree::VersionAddress{}) {
+        break;
+      }
+    }
+    return false;
+  };
+  const auto page = std::make_unique_for_overwrite<tree::PageBuffer>();
+  tree::LeafStream leaves(view_.core_->forest, id_, tree::LeafStream::Way{true});
+  using enum tree::LeafStream::Reach;
+  for (std::optional<std::string> lower = ""; lower; runtime::yield_point()) {
+    const bool is_copied = copy([&](tree::Forest&, TreeId) {
+      return leaves.copy_leaf({*lower}, *page, {*lower}, lower->empty() ? kThisLeaf : kAheadOnce);
+    });
+    CHECK(is_copied, "tree {} was freed while a snapshot needs it", raw(id_));
+    const tree::NodeView leaf(page->bytes);
+    for (int slot = 0; slot < leaf.count(); ++slot) {
+      if (misses(tree::Stamp::of(leaf.payload(slot)))) {
+        return true;
+      }
+    }
+    lower = leaf.fences().upper;
   }
   return false;
 }

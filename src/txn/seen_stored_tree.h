@@ -28,6 +28,8 @@ class SeenStoredTree {
   bool has_later_change(std::string_view key) const;
   bool has_written(std::string_view key) const;
   bool misses_key_change(std::string_view key) const;
+  // Whether any entry has a version that `later` has and the view has not.
+  bool misses_any_of(const Snapshot& later) const;
   double estimate_entries(const KeyRange& range) const;
   std::string key_near(double fraction) const;
   void fetch_near(std::span<const double> fractions) const;

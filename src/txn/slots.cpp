@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "txn/archive_slot.h"
 #include "txn/core.h"
-#include "txn/forwarded_error.h"
+#include "txn/forwarded.h"
 #include "txn/retention.h"
 
 namespace baton::txn {
@@ -146,13 +146,7 @@ SlotReply Slots::forward(const SlotRequest& request) {
   out.varint(request.proof).varint(request.loss.value_or(Epoch{}));
   try {
     bytes = forwarder(bytes);
-    ByteReader in(bytes);
-    if (bytes.empty()) {
-      throw primary_unavailable();
-    }
-    if (!in.varint<bool>()) {
-      throw decode_forwarded_error(in).value_or(primary_unavailable());
-    }
+    ByteReader in = read_forwarded(bytes, primary_unavailable());
     return {Slot::decode(in), in.varint<TxnId>(), in.varint<Lsn>()};
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kTransactionResolutionUnknown && !has_lasting_effect(request)) {
@@ -163,9 +157,8 @@ SlotReply Slots::forward(const SlotRequest& request) {
 }
 
 std::string Slots::answer(std::string_view request) {
-  std::string bytes;
-  ByteWriter out(bytes);
-  try {
+  const Deadline deadline = after(kForwardedWait);
+  return answer_forwarded(core_, deadline, [&](ByteWriter& out) {
     ByteReader in(request);
     const std::uint64_t node = in.varint();
     const SlotRequest decoded{in.varint<Kind>(),
@@ -174,16 +167,10 @@ std::string Slots::answer(std::string_view request) {
                               in.varint<bool>(),
                               in.varint<SlotRequest::Proof>(),
                               in.varint<Epoch>()};
-    if (!core_.order.leading()) {
-      throw primary_unavailable();
-    }
-    const SlotReply reply = serve(decoded, {node, decoded.pid}, after(kForwardedWait));
-    reply.slot.encode(out.varint(true));
+    const SlotReply reply = serve(decoded, {node, decoded.pid}, deadline);
+    reply.slot.encode(out);
     out.varint(reply.mark).varint(reply.saved);
-  } catch (const SqlError& error) {
-    encode_forwarded_error(error, out.varint(false));
-  }
-  return bytes;
+  });
 }
 
 // The slot keeps this node's log before the primary picks the later place where it starts.

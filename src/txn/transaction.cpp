@@ -13,6 +13,7 @@
 #include "txn/orphans.h"
 #include "txn/private_trees.h"
 #include "txn/row_access.h"
+#include "txn/seen_stored_tree.h"
 #include "txn/token.h"
 #include "txn/validator.h"
 #include "txn/write_room.h"
@@ -116,8 +117,8 @@ void Transaction::open_private_trees(std::unique_ptr<PrivateSpace> space) {
 }
 
 View Transaction::begin_statement(Intent intent) {
-  has_snapshot_ = true;
   if (isolation_ == Isolation::kReadCommitted) {
+    has_snapshot_ = true;
     reads_appended_ = reads_appended_ || intent == Intent::kWrite;
     if (reads_appended_) {
       return newest_view();
@@ -139,6 +140,7 @@ View Transaction::begin_statement(Intent intent) {
   if (!snapshot_pin_) {
     snapshot_pin_.emplace(pin_published());
   }
+  has_snapshot_ = true;  // Only with its pin, since each wait for that can throw.
   return at_own_snapshot(std::move(view));
 }
 
@@ -154,6 +156,12 @@ View Transaction::at_own_snapshot(View view) const {
 }
 
 View Transaction::committed_view() { return at_own_snapshot({core_, self_.id, dependencies_, 0}); }
+
+// The flag is also set by a move in another tree, and by a writer that is being rolled back.
+bool Transaction::misses_a_commit(const View& view, TreeId tree) {
+  return view.met_newer_version_ && !is_private(tree) &&
+         SeenStoredTree(view.of(tree)).misses_any_of(newest_committed_view().snapshot());
+}
 
 View Transaction::newest_view() {
   View view = make_view();
@@ -218,11 +226,11 @@ std::string Transaction::export_snapshot(const View& view) {
         .with_detail("Importers could not see exactly its rows.")
         .with_hint("Export the snapshot before the first change.");
   }
+  fix_snapshot();
   std::optional<Pin> pin = core_.pins.pin(std::make_shared<Snapshot>(view.snapshot()), self_.owner);
   view.pin().check();
   CHECK(pin, "the floor passed a pin that is not revoked");
   exported_pins_.push_back(std::move(*pin));
-  is_snapshot_fixed_ = true;
   depend_on(view.position());
   return make_token(core_.forest, view.snapshot());
 }
@@ -294,7 +302,9 @@ TxnId Transaction::show_id() {
 const Snapshot& Transaction::show_snapshot(const View& view) {
   core_.order.await_calendar();
   depend_on(view.position());
-  is_snapshot_fixed_ = is_snapshot_fixed_ || view.transaction_pin_ != nullptr;
+  if (view.transaction_pin_ != nullptr) {
+    fix_snapshot();
+  }
   return view.snapshot();
 }
 
@@ -464,7 +474,8 @@ Savepoint Transaction::savepoint() {
           next_bulk_lock_,
           advisory_.count_for_transaction(),
           private_ ? private_->mark() : nullptr,
-          statements_};
+          statements_,
+          written_.mark()};
 }
 
 // Returns false if a page or room is not to be had, or chores are paused, now or in an earlier
@@ -498,12 +509,12 @@ bool Transaction::leaves_rollback_to_background() const {
          core_.orphans->has_time();
 }
 
-void Transaction::rollback_to(const Savepoint& savepoint) {
+void Transaction::rollback_to(const Savepoint& savepoint, Rollback whose) {
   const runtime::Uncancellable whole;  // An undo that stops half way dooms the transaction.
   if (private_) {
     private_->rollback_to(savepoint.private_state);
   }
-  if (validator_ != nullptr && !savepoint.is_for_retry) [[unlikely]] {
+  if (validator_ != nullptr && whose == Rollback::kUser) [[unlikely]] {
     validator_->note_locks_lost(written_);
   }
   const bool has_changes = undo_.mark() != savepoint.last_versions;
@@ -514,10 +525,11 @@ void Transaction::rollback_to(const Savepoint& savepoint) {
     return;
   }
   changes_.cut_to(savepoint.change_bytes);
+  written_.cut_to(savepoint.written);
   set_undone_from(Participant::kNothingUndone);
   // A retry keeps its turn at the row that it waited for. But if it lets go of rows that it had
   // changed before that one, it would take them in another order than its rivals do.
-  if (!savepoint.is_for_retry || has_changes) {
+  if (whose != Rollback::kRetry || has_changes) {
     runtime::WakeBatch wakes;
     release_locks_after(savepoint, wakes);
   }
@@ -607,6 +619,8 @@ Lsn Transaction::commit_logged() {
   }
   const Commit commit{id(), notified_from_, written_.pack(),
                       must_validate() ? validator_ : nullptr};
+  // If all of its changes were undone, its place in the serial order is that of its snapshot.
+  const bool was_only_reader = validator_ != nullptr && has_written() && !must_validate();
   const Lsn position = rolling_back_on_error([&] {
     return changed_schema_ ? commit_schema_change(core_, commit)
                            : core_.order.append_commit(commit);
@@ -615,7 +629,7 @@ Lsn Transaction::commit_logged() {
   finish();
   schedule_point("commit.appended");
   await_commit(position);
-  return position;
+  return was_only_reader ? Lsn{} : position;
 }
 
 void Transaction::await_commit(Lsn position) {

@@ -42,8 +42,14 @@ struct Savepoint {
   std::size_t advisory_locks = 0;
   PrivateStatePtr private_state;
   std::uint32_t statements = 0;
-  // The client learns nothing of what is undone, since its statement will run again.
-  bool is_for_retry = false;
+  WriteSet::Mark written;
+};
+
+// Whose a rollback to a savepoint is, which says what remains of the reads that it unlocks.
+enum class Rollback : std::uint8_t {
+  kUser,      // A client or a handler may know of them, so they count from now on.
+  kRetry,     // The whole statement will run again, on a later snapshot.
+  kInternal,  // Nothing rests on the undone work, or it will be done again.
 };
 
 class Transaction {
@@ -87,7 +93,7 @@ class Transaction {
 
   Savepoint savepoint();
   // Undoes later changes and releases later locks.
-  void rollback_to(const Savepoint& savepoint);
+  void rollback_to(const Savepoint& savepoint, Rollback whose);
 
   // Starts a statement, which sees this transaction's earlier statements but not its own changes.
   // Under READ COMMITTED a statement that writes or locks, and any statement after one, reads at
@@ -113,9 +119,27 @@ class Transaction {
   }
   // Throws 40001 if its commit is sure to, for a row that it has read.
   void require_current_reads() const;
-  // Whether it has used a newer row than its snapshot has. Then what it has read may be of no one
-  // state, unless require_current_reads() passes.
+  // Whether it has used a newer row than its snapshot has. Then what it has read, rows or
+  // definitions, may be of no one state.
   bool is_ahead_of_snapshot() const;
+  // Call before anything is shown to the client. Throws 40001 if it is ahead, unless all that it
+  // has read is still the newest. An error may rest on any definition, or on the lack of one.
+  enum class Shown : bool { kReply, kError };
+  void require_one_state(Shown shown) const {
+    if (validator_ != nullptr) [[unlikely]] {
+      check_one_state(shown);
+    }
+  }
+  // Whether its commit will tell listeners or change streams of anything.
+  bool tells_others() const { return changes_.is_used() || notified_from_ != Lsn{}; }
+  // Just before the commit of one that has a snapshot, but has recorded no reads. It then fails if
+  // any row has changed since, or a definition that the schema's check objects to.
+  void validate_unrecorded_reads();
+  // SKIP LOCKED has not taken that row, so nothing rests on what it was.
+  void note_skipped(TreeId tree, std::string_view key);
+  // The last insert has put back an index's entry, for the same row, that was erased just before.
+  // So it adds nothing to what a scan for SKIP LOCKED finds.
+  void note_same_entry(TreeId tree, std::string_view key) { written_.count_as_erased(tree, key); }
   // Call as each statement of the client's begins. A retry forgets only what is read afterwards.
   void keep_reads();
   // Whether nothing but open views keeps its snapshot where it is.
@@ -158,6 +182,9 @@ class Transaction {
   View newest_committed_view();
   // Sees its snapshot, which it must have, without its own changes.
   View committed_view();
+  // Whether a commit that the view does not see has changed the tree. The view must have read all
+  // of that, and a lock must keep writers out.
+  bool misses_a_commit(const View& view, TreeId tree);
 
   // Call before bytes leave for the client. Waits until the commits that they depend on are saved.
   void await_saved(Reveals reveals);
@@ -199,6 +226,10 @@ class Transaction {
   // Inserts the first entry, and as many of the next as rise and go in the same leaf, for little
   // more than the cost of one. Returns how many, or zero where insert() would return false.
   std::size_t insert_run(const View& view, TreeId tree, std::span<const Entry> rising);
+  // Writes entries that belong to rows which it has just written, in place of whatever is there.
+  // The row's stamp is their only lock, so this judges nothing, and no lock timeout ends its wait
+  // for a chore. Keys should rise. What is expected of the first may save reading its leaf.
+  void put_for_rows(const View& view, TreeId tree, std::span<const Entry> entries, Expect expected);
   // `mode` is kUpdate if the value holds keys that the update changes.
   Outcome update(const View& view, TreeId tree, std::string_view key, std::string_view value,
                  Basis basis, std::string& newest, LockMode mode = LockMode::kNoKeyUpdate);
@@ -288,8 +319,11 @@ class Transaction {
   }
   bool move_snapshot();
   void catch_up_with_commits(Intent intent);
+  void check_one_state(Shown shown) const;
+  void fix_snapshot();
   // For a row that it has locked, whose newest version its snapshot does not see.
   bool takes_newer_version(const LockName& row);
+  void begin_validation();
   void end_validation();
   void note_written(const KeySpan& span);
   bool note_insert(const TreeView& tree, std::string_view key, bool is_done);

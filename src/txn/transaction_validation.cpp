@@ -18,6 +18,16 @@ void Transaction::validate_reads(bool validates) {
     throw SqlError(sqlstate::kActiveSqlTransaction,
                    "transaction read-write mode must be set before any query");
   }
+  begin_validation();
+}
+
+void Transaction::validate_unrecorded_reads() {
+  begin_validation();
+  validator_->start_at(own_snapshot());
+  validator_->note_everything();
+}
+
+void Transaction::begin_validation() {
   if (!spare_validator_) {
     spare_validator_ = std::make_unique<Validator>(core_, dependencies_, check_schema_);
     snapshot_use_ = std::make_shared<char>();
@@ -53,17 +63,17 @@ bool Transaction::move_snapshot() {
 }
 
 bool Transaction::has_movable_snapshot() const {
-  return validator_ != nullptr && snapshot_pin_ && !is_snapshot_fixed_ && !changed_schema_ &&
+  return validator_ != nullptr && snapshot_pin_ && !is_snapshot_fixed_ &&
          core_.order.newest_schema_version() == own_snapshot().schema_version;
 }
 
 bool Transaction::must_validate() const {
   return validator_ != nullptr &&
-         (has_written() || changes_.is_used() || notified_from_ != Lsn{} || validator_->is_ahead());
+         (undo_.mark() != UndoList::Mark{} || tells_others() || validator_->is_ahead());
 }
 
 void Transaction::catch_up_with_commits(Intent intent) {
-  if ((intent == Intent::kWrite || must_validate()) && may_move_snapshot() &&
+  if (may_move_snapshot() && (intent == Intent::kWrite || must_validate()) &&
       (core_.order.last_ending() != own_snapshot().position || validator_->is_ahead()) &&
       !move_snapshot()) {
     require_current_reads();
@@ -78,6 +88,32 @@ void Transaction::require_current_reads() const {
 
 bool Transaction::is_ahead_of_snapshot() const {
   return validator_ != nullptr && validator_->is_ahead();
+}
+
+void Transaction::check_one_state(Shown shown) const {
+  if (!validator_->is_ahead()) {
+    return;
+  }
+  validator_->require_current();
+  if (shown == Shown::kError && snapshot_pin_ &&
+      core_.order.newest_schema_version() != own_snapshot().schema_version) {
+    throw concurrent_change("schema change");
+  }
+}
+
+// Whoever is given the snapshot takes it for all that the transaction has seen.
+void Transaction::fix_snapshot() {
+  if (is_ahead_of_snapshot()) {
+    throw concurrent_change("update").with_detail(
+        "The transaction has locked a newer row than its snapshot has.");
+  }
+  is_snapshot_fixed_ = true;
+}
+
+void Transaction::note_skipped(TreeId tree, std::string_view key) {
+  if (validator_ != nullptr && holds_rows(tree)) {
+    validator_->note_skipped(tree, key);
+  }
 }
 
 void Transaction::keep_reads() {

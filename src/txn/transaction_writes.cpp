@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/error.h"
+#include "runtime/task.h"
 #include "tree/descent.h"
 #include "tree/structure.h"
 #include "txn/core.h"
@@ -90,6 +91,33 @@ std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<con
     note_insert(view.of(tree), entry.key, count != 0);
   }
   return count;
+}
+
+// Their keys are not noted. Whoever reads one has read its row.
+void Transaction::put_for_rows(const View& view, TreeId tree, std::span<const Entry> entries,
+                               Expect expected) {
+  while (!entries.empty()) {
+    const auto& [key, value] = entries.front();
+    std::size_t count = 0;
+    if (is_private(tree)) [[unlikely]] {
+      count = insert_run(view, tree, entries);
+      if (std::string unused; count == 0) {
+        update(view, tree, key, value, Basis::kNewest, unused);
+      }
+    } else {
+      require_room(core_, tree, id());
+      RowAccess first(*this, view, tree, key);
+      count = entries.size() > 1 ? first.insert_absent(entries) : 0;
+      if (count == 0) {
+        first.put(value, expected);
+      }
+    }
+    entries = entries.subspan(std::max<std::size_t>(count, 1));
+    if (!entries.empty()) {
+      expected = Expect::kEntry;
+      runtime::yield_point();
+    }
+  }
 }
 
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,

@@ -25,10 +25,17 @@ bool TreeView::records_reads() const {
 void TreeView::record(const KeySpan& span) const { view_->validator_->note(span, use_); }
 
 bool TreeView::read(std::string_view key, std::string& value) const {
-  if (records_reads()) [[unlikely]] {
-    record(KeySpan::of_key(id_, key));
+  const auto read = [&](const auto& tree) { return tree.read(key, value); };
+  if (!records_reads()) [[likely]] {
+    return ask(*this, read);
   }
-  return ask(*this, [&](const auto& tree) { return tree.read(key, value); });
+  record(KeySpan::of_key(id_, key));
+  const bool is_found = ask(*this, read);
+  // No lock can show that a key which the snapshot lacks is still absent.
+  if (!is_found && use_ == ReadUse::kUnderLock && view_->snapshot_use_ != nullptr) {
+    for_use(ReadUse::kResult).record(KeySpan::of_key(id_, key));
+  }
+  return is_found;
 }
 
 void TreeView::read_many(std::span<const std::string_view> keys, Arena& arena,

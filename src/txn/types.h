@@ -51,6 +51,13 @@ enum class ReadUse : std::uint8_t {
   kOfReadRow,  // It belongs to a row that has been read, and changes only with that.
 };
 
+// What a writer knows of the entry under a key that it is about to write.
+enum class Expect : std::uint8_t {
+  kUnusedKey,  // No snapshot sees one, and no other writer can want it.
+  kNone,       // There is probably none.
+  kEntry,      // There probably is one.
+};
+
 enum class LockMode {
   // PostgreSQL's row lock modes, weakest first, with its conflicts.
   kKeyShare,

@@ -26,7 +26,8 @@ Validator::Validator(Core& core, Dependencies& dependencies,
       check_schema_(check_schema),
       earlier_(core.lock_budget),
       statement_(core.lock_budget),
-      under_locks_(core.lock_budget) {}
+      under_locks_(core.lock_budget),
+      lost_(core.lock_budget) {}
 
 void Validator::begin() { schema_version_ = core_.order.newest_schema_version(); }
 
@@ -47,15 +48,38 @@ bool Validator::replace_read(TreeId tree, std::string_view key) {
   return true;
 }
 
-// None of it goes with the running statement, since it is given only once.
 void Validator::note_locks_lost(WriteSet& written) {
-  is_ahead_ = is_ahead_ || !under_locks_.empty();
-  earlier_.take(under_locks_);
-  written.take_news([this](const KeySpan& span) { earlier_.add(span); });
+  lost_.take(under_locks_);
+  written.take_news([this](const KeySpan& span) { lost_.add(span); });
+  if (!lost_.empty()) {
+    lost_at_ = core_.order.last_ending();
+  }
+}
+
+// Such reads were of the newest rows. This is put off, since a loop can roll back very often.
+void Validator::judge_lost_reads() {
+  const Lsn through = *std::exchange(lost_at_, std::nullopt);
+  const auto was_read = [this](std::string_view written) { return any_overlaps(written, lost_); };
+  is_ahead_ = is_ahead_ || watch_.look(was_read, through) != Found::kNothing;
+}
+
+void Validator::begin_statement() {
+  if (!lost_.empty()) [[unlikely]] {
+    is_ahead();
+    earlier_.take(lost_);
+  }
+  earlier_.take(statement_);
+}
+
+// Its savepoints go with it, and none of those could free an earlier statement's lock.
+void Validator::forget_statement() {
+  statement_.clear();
+  under_locks_.take(lost_);
+  lost_at_.reset();
 }
 
 bool Validator::conflicts(std::string_view written) const {
-  return any_overlaps(written, earlier_, statement_);
+  return reads_everything_ || any_overlaps(written, earlier_, statement_, lost_);
 }
 
 bool Validator::is_statement_behind() const {
@@ -64,7 +88,7 @@ bool Validator::is_statement_behind() const {
       return any_overlaps(written, reads...);
     }) != Found::kNothing;
   };
-  return !finds(earlier_) && finds(statement_, under_locks_);
+  return !finds(earlier_) && finds(statement_, under_locks_, lost_);
 }
 
 void Validator::start() {
@@ -94,6 +118,7 @@ bool Validator::move_to_end(Snapshot& appended, std::optional<Lsn> schema_versio
     }
   }
   is_ahead_ = false;
+  lost_at_.reset();
   return true;
 }
 
@@ -112,7 +137,10 @@ void Validator::require_nothing(Found found) const {
       .with_hint("The transaction might succeed if retried.");
 }
 
-void Validator::require_current() const {
+void Validator::require_current() {
+  if (is_ahead() && schema_version_ != core_.order.newest_schema_version() && check_schema_) {
+    check_schema_();
+  }
   if (has_reads()) {
     require_nothing(watch_.look([this](std::string_view written) { return conflicts(written); }));
   }
@@ -137,7 +165,9 @@ bool Validator::allows_commit(Lsn schema_version) {
 
 void Validator::end() {
   watch_.end();
-  is_ahead_ = false;
+  is_ahead_ = reads_everything_ = false;
+  lost_at_.reset();
+  lost_.clear();
   earlier_.clear();
   statement_.clear();
   under_locks_.clear();

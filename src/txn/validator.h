@@ -36,17 +36,24 @@ class Validator {
   // It has locked a newer version of the key than its snapshot has. Returns whether that may take
   // the place of the statement's one read of it.
   bool replace_read(TreeId tree, std::string_view key);
+  // It has read what it did not record, so any key conflicts.
+  void note_everything() { reads_everything_ = true; }
   // It has rolled back to a savepoint, and so lost the locks on what it wrote or checked.
   void note_locks_lost(WriteSet& written);
   // Whether it has used what is newer than its snapshot.
-  bool is_ahead() const { return is_ahead_; }
+  bool is_ahead() {
+    if (lost_at_) [[unlikely]] {
+      judge_lost_reads();
+    }
+    return is_ahead_;
+  }
 
   // The client may know of all that has been read so far.
-  void begin_statement() { earlier_.take(statement_); }
+  void begin_statement();
   // Whether the running statement, but none before it, has met what is newer than the snapshot.
   bool is_statement_behind() const;
   // The running statement has been undone, and the client knows nothing of it.
-  void forget_statement() { statement_.clear(); }
+  void forget_statement();
 
   // Begins to watch at the appended end, unless it does already.
   void start();
@@ -56,9 +63,10 @@ class Validator {
   // stays where it is, if a read is no longer the newest, or if the schema is not `schema_version`.
   bool move_to_end(Snapshot& appended, std::optional<Lsn> schema_version);
 
-  // Throws 40001 if a row that it has read is no longer the newest.
-  void require_current() const;
-  // The same for the catalog too, just before a commit. Only a commit or end() may follow.
+  // Throws 40001 if a row that it has read is no longer the newest. While it is ahead, so it does
+  // for a definition.
+  void require_current();
+  // The same for all that it has read, just before a commit. Only a commit or end() may follow.
   void prepare_commit();
   // Finishes that check under the commit mutex. If it fails, prepare_commit() again.
   bool allows_commit(Lsn schema_version);
@@ -68,7 +76,10 @@ class Validator {
  private:
   using Found = RecentWrites::Watch::Found;
 
-  bool has_reads() const { return !earlier_.empty() || !statement_.empty(); }
+  bool has_reads() const {
+    return !earlier_.empty() || !statement_.empty() || !lost_.empty() || reads_everything_;
+  }
+  void judge_lost_reads();
   bool conflicts(std::string_view written) const;
   void require_nothing(Found found) const;
 
@@ -78,11 +89,14 @@ class Validator {
   RecentWrites::Watch watch_;
   Lsn schema_version_{};  // Its reads of the catalog hold up to this.
   bool is_ahead_ = false;
+  bool reads_everything_ = false;
+  std::optional<Lsn> lost_at_;  // No later commit is among what `lost_` has read. None once judged.
 
   PlainSpinLock noting_;
   ReadSet earlier_;
   ReadSet statement_;
   ReadSet under_locks_;
+  ReadSet lost_;  // Was under locks until the running statement rolled back to a savepoint.
 };
 
 }  // namespace baton::txn

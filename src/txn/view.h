@@ -49,9 +49,6 @@ class [[nodiscard]] View {
     return std::move(*this);
   }
 
-  // Whether a read has passed over a version by another transaction that this view does not see.
-  bool met_newer_version() const { return met_newer_version_; }
-
  private:
   friend class Scan;
   friend class Stripes;
@@ -107,6 +104,7 @@ class [[nodiscard]] View {
   const std::unique_ptr<PrivateTrees>* private_trees_ = nullptr;
   PrivateStatePtr private_state_;
   mutable std::shared_ptr<const void> sign_of_life_;  // For private trees that it has erased from.
+  // A read may have passed over a stamp that it does not see. That need not be a user's commit.
   mutable bool met_newer_version_ = false;
   ReadUse use_ = ReadUse::kResult;
 };

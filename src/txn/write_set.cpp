@@ -1,5 +1,7 @@
 #include "txn/write_set.h"
 
+#include <algorithm>
+#include <cstddef>
 #include <utility>
 
 namespace baton::txn {
@@ -50,7 +52,23 @@ void WriteSet::append(const KeySpan& span) {
                                static_cast<std::uint16_t>(last.size()),
                                span.end,
                                span.is_erased};
+  last_at_ = packed_.size();
   packed_.append(reinterpret_cast<const char*>(&head), sizeof head).append(span.first).append(last);
+}
+
+void WriteSet::count_as_erased(TreeId tree, std::string_view key) {
+  PackedSpans last(std::string_view(packed_).substr(std::min(last_at_, packed_.size())));
+  if (last.advance() && last.head().tree == tree && last.head().end == KeySpan::End::kOneKey &&
+      last.span().first == key) {
+    packed_[last_at_ + offsetof(PackedSpans::Head, is_erased)] = 1;
+  }
+}
+
+void WriteSet::cut_to(const Mark& mark) {
+  if (mark.coarsenings == coarsenings_ && mark.bytes < packed_.size()) {
+    packed_.resize(mark.bytes);
+    taken_bytes_ = std::min(taken_bytes_, mark.bytes);
+  }
 }
 
 // Every tree that has at least half of an even share goes, which frees half of the bytes or more.
@@ -69,6 +87,7 @@ void WriteSet::coarsen() {
     }
   }
   taken_bytes_ = 0;
+  ++coarsenings_;
 }
 
 void WriteSet::take_news(absl::FunctionRef<void(const KeySpan&)> take) {
@@ -90,7 +109,7 @@ std::string_view WriteSet::pack() {
 
 void WriteSet::clear() {
   packed_.clear();
-  taken_bytes_ = 0;
+  taken_bytes_ = coarsenings_ = 0;
   if (packed_.capacity() > KeyAllowance::kFreeBytes || !hulls_.empty()) [[unlikely]] {
     packed_.shrink_to_fit();
     hulls_ = {};

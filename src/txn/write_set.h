@@ -1,8 +1,8 @@
 // The keys that a transaction has written, at any isolation level, packed as RecentWrites keeps
 // them. Not thread-safe.
 //
-// Invariant: it covers every key that was added. When memory is short, the keys of the trees that
-// have most become one range for each.
+// Invariant: it covers every key that was added and not cut off. When memory is short, the keys of
+// the trees that have most become one range for each.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -59,6 +59,17 @@ class WriteSet {
 
   // Its bounds are keys that a tree can hold, and its end is not kExcluded.
   void add(const KeySpan& span);
+  // If that key was the last to be added, it counts as erased.
+  void count_as_erased(TreeId tree, std::string_view key);
+
+  struct Mark {
+    std::size_t bytes = 0;
+    std::uint32_t coarsenings = 0;
+  };
+  Mark mark() const { return {packed_.size(), coarsenings_}; }
+  // Takes out what has been added since, unless that has become part of a range.
+  void cut_to(const Mark& mark);
+
   // Gives all that has been added since the last call, and maybe more.
   void take_news(absl::FunctionRef<void(const KeySpan&)> take);
   // All of it, for PackedSpans. Only clear() may follow.
@@ -80,7 +91,9 @@ class WriteSet {
 
   KeyAllowance allowance_;
   std::string packed_;
+  std::size_t last_at_ = 0;  // Where the last span starts, unless that has been cut off.
   std::size_t taken_bytes_ = 0;
+  std::uint32_t coarsenings_ = 0;
   absl::flat_hash_map<TreeId, Hull> hulls_;  // Those trees have nothing in `packed_`.
 };
 

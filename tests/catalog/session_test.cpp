@@ -71,7 +71,7 @@ TEST_F(Catalogs, FollowingTheNotesGivesWhatReadingEveryRowDoes) {
     if (const unsigned choice = random() % 10; choice == 0) {
       erase_shape(writer.session, tables[number].oid);
     } else if (choice == 1) {
-      writer.transaction.rollback_to(start);
+      writer.transaction.rollback_to(start, txn::Rollback::kUser);
       writer.session.rolled_back_to_savepoint();
     } else if (choice < 5) {
       choice == 2 ? writer.rollback() : writer.commit();
@@ -113,7 +113,7 @@ TEST_F(Catalogs, ASavepointBringsBackThePrivateShape) {
   client().save(table);
   EXPECT_EQ(client().catalog()->table(table.oid).name, "second");
 
-  client().transaction.rollback_to(savepoint);
+  client().transaction.rollback_to(savepoint, txn::Rollback::kUser);
   client().session.rolled_back_to_savepoint();
   EXPECT_EQ(client().catalog()->table(table.oid).name, "first");
   client().rollback();

@@ -150,7 +150,7 @@ class WriterModel : public Writer, public testing::WithParamInterface<int> {
     const txn::Savepoint savepoint = client().transaction.savepoint();
     EXPECT_EQ(state_of(change), collides ? "23505" : "none");
     if (collides) {
-      client().transaction.rollback_to(savepoint);
+      client().transaction.rollback_to(savepoint, txn::Rollback::kUser);
     } else {
       model_[row[kId].as_int()] = row;
     }

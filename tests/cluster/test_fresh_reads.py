@@ -6,9 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from harness import paused, wait_until
+from waiting import has_answer, outcome, send, until_waiting
 
 FRESH = "SET baton.fresh_reads = on"
 COUNT = "SELECT n FROM t"
+ASKERS = "SELECT FROM pg_stat_activity WHERE wait_event = 'FreshRead'"
 
 
 @pytest.fixture
@@ -129,3 +131,38 @@ def test_a_function_cannot_turn_it_on_for_its_callers_snapshot(three, kind, leve
         with pytest.raises(psycopg.errors.FeatureNotSupported, match="baton.fresh_reads"):
             reader.execute(call)
         reader.execute(f"ROLLBACK; {FRESH}; {call}")
+
+
+@pytest.mark.parametrize("text", [
+    f"SELECT pg_advisory_xact_lock(1); {COUNT}",
+    "DO 'BEGIN PERFORM pg_advisory_xact_lock(1); PERFORM FROM t; END'"])
+def test_a_wait_serves_no_query_that_comes_after_a_lock(three, text):
+    with three.connect(2) as reader, three.connect(2) as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        reader.execute(f"{FRESH}; SET baton.fresh_reads_timeout = 0")
+        send(reader, text)
+        until_waiting(holder)
+        with both_paused(three, 0, 1):
+            holder.execute("SELECT pg_advisory_unlock(1)")
+            wait_until(lambda: has_answer(reader) or holder.execute(ASKERS).fetchall(), "it runs")
+            assert holder.execute(ASKERS).fetchall()
+        assert outcome(reader) is None
+
+
+def test_a_wait_does_not_outlast_a_wait_for_the_client(three):
+    with three.connect(2) as reader, three.connect(2) as watcher:
+        reader.execute(f"{FRESH}; SET baton.fresh_reads_timeout = 0")
+        wire = reader.pgconn
+        wire.enter_pipeline_mode()
+        wire.send_prepare(b"", COUNT.encode())
+        wire.send_flush_request()
+        wire.flush()
+        assert outcome(reader) is None
+        with both_paused(three, 0, 1):
+            wire.send_query_prepared(b"", [])
+            wire.pipeline_sync()
+            wait_until(lambda: has_answer(reader) or watcher.execute(ASKERS).fetchall(), "it runs")
+            assert watcher.execute(ASKERS).fetchall()
+        assert outcome(reader) is None
+        wire.get_result()
+        wire.exit_pipeline_mode()

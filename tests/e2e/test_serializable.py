@@ -31,6 +31,10 @@ CREATE FUNCTION n_of(wanted int) RETURNS int LANGUAGE plpgsql
 CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql
     AS 'BEGIN PERFORM n_of(NEW.id); RETURN NEW; END';
 CREATE TRIGGER look BEFORE INSERT ON watched FOR EACH ROW EXECUTE FUNCTION look();
+CREATE DOMAIN amount AS int;
+CREATE TYPE pair AS (a int);
+CREATE TABLE template (a int);
+CREATE TABLE holder (n int CHECK (to_json(NULL::template) IS NULL));
 CREATE SCHEMA early;
 ALTER ROLE ALL SET search_path = early, public"""
 
@@ -113,6 +117,24 @@ READS = {
     "the catalog": ("SELECT count(*) FROM pg_class", "CREATE TABLE other ()", bump(2)),
     "a function's body": ("SELECT n_of(10)", "CREATE OR REPLACE FUNCTION public.n_of(wanted int) "
                           "RETURNS int LANGUAGE sql AS 'SELECT 1'", "GRANT SELECT ON t TO PUBLIC"),
+    "a function's declarations": ("SELECT n_of(10)", "ALTER TABLE heap ADD c int",
+                                  "TRUNCATE heap; CREATE INDEX ON heap (n)"),
+    "a domain": ("SELECT (-1)::amount::int", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)",
+                 "ALTER TABLE heap ADD c int"),
+    "a composite type": ("SELECT (NULL::pair).*", "ALTER TYPE pair ADD ATTRIBUTE b int",
+                         "ALTER TABLE heap ADD c int"),
+    "a row type": ("SELECT (NULL::heap).*", "ALTER TABLE heap ADD c int",
+                   "ALTER TABLE template ADD c int"),
+    "a check's row type": ("INSERT INTO holder VALUES (1)", "ALTER TABLE template ADD c int",
+                           "ALTER TABLE heap ADD c int"),
+    "every table of a schema": ("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC",
+                                "CREATE TABLE public.other ()", bump(2)),
+    "a table to copy": ("CREATE TABLE copy (LIKE heap); GRANT ALL ON copy TO PUBLIC; "
+                        "DROP TABLE copy",
+                        "ALTER TABLE heap ADD c int", "ALTER TABLE child ADD c int"),
+    "a parameter's column": ("CREATE OR REPLACE FUNCTION f(heap.n%TYPE) RETURNS int LANGUAGE sql "
+                             "AS 'SELECT 1'", "ALTER TABLE heap ALTER n TYPE bigint",
+                             "ALTER TABLE child ADD c int"),
     "a failed schema change": (caught("CREATE TABLE public.heap ()"), "DROP TABLE heap", bump(2)),
     "a skipped schema change": ("DROP TABLE IF EXISTS other", "CREATE TABLE other ()", bump(2)),
 }

@@ -41,7 +41,7 @@ class Writer {
   void set_savepoint() { savepoints_.emplace_back(transaction_.savepoint(), changes_.size()); }
   void roll_back_to_savepoint() {
     if (!savepoints_.empty()) {
-      transaction_.rollback_to(savepoints_.back().first);
+      transaction_.rollback_to(savepoints_.back().first, txn::Rollback::kUser);
       changes_.resize(savepoints_.back().second);
       savepoints_.pop_back();
     }

@@ -7,6 +7,7 @@
 #include "stream/slot_user.h"
 #include "support/sql_state.h"
 #include "support/temp_dir.h"
+#include "txn/read_lease.h"
 
 namespace baton::stream {
 namespace {
@@ -49,6 +50,21 @@ class SlotClaimTest : public testing::Test {
   std::unique_ptr<txn::Store> primary_ = txn::Store::open_standalone(options("primary"));
   txn::Store replica_{options("replica")};
 };
+
+TEST_F(SlotClaimTest, APrimaryThatNoVoterConfirmsDeniesNoSlot) {
+  const auto state_of_claim = [&](const char* name) -> std::string {
+    try {
+      replica_.slots().perform({.kind = txn::SlotRequest::Kind::kClaim, .slot = {.name = name}});
+      return "none";
+    } catch (const SqlError& error) {
+      return std::string(error.state.code);
+    }
+  };
+  EXPECT_EQ(state_of_claim("other"), "42704");
+  primary_->read_lease().require_confirmations();
+  EXPECT_EQ(state_of_claim("other"), "08006");
+  EXPECT_EQ(state_of_claim("s"), "08006");
+}
 
 TEST_F(SlotClaimTest, OnceItHasRunOutItGoesOnOnlyWhileNoLogComes) {
   SlotUser user(replica_, 2);

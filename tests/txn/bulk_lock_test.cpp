@@ -47,13 +47,13 @@ TEST_F(BulkLockTest, ARollbackToASavepointFreesJustTheLaterRows) {
   lock_rows(loader, 5'000, 8'000);
   const Savepoint inner = loader.savepoint();
   lock_rows(loader, 7'000, 10'000);
-  loader.rollback_to(inner);
+  loader.rollback_to(inner, Rollback::kUser);
   EXPECT_EQ(count_locked(0, 8'000), 8'000);
   EXPECT_EQ(count_locked(8'000, 12'000), 0);
 
   lock_rows(loader, 9'000, 11'000);
   EXPECT_EQ(count_locked(8'000, 12'000), 2'000);
-  loader.rollback_to(outer);
+  loader.rollback_to(outer, Rollback::kUser);
   EXPECT_EQ(count_locked(0, 6'000), 6'000);
   EXPECT_EQ(count_locked(6'000, 12'000), 0);
 }

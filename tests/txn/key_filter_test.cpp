@@ -119,7 +119,7 @@ TEST_F(KeyFilterTest, ARolledBackKeyIsGoneAndFreeAgain) {
   add(client, number + 100 * kKeysApart);
   const Savepoint before = client.savepoint();
   EXPECT_TRUE(client.put_new(key(number), "undone"));
-  client.rollback_to(before);
+  client.rollback_to(before, Rollback::kUser);
   evict(primary(), leaf_of(primary(), number));
   EXPECT_EQ(client.get(key(number)), std::nullopt);
   add(client, number);

@@ -24,7 +24,7 @@ class RowLockTest : public StoreTest {
     Gate queued("row.before_wait");
     auto result = in_background(std::move(action));
     entered.wait_until_reached();
-    writer.rollback_to(savepoint);
+    writer.rollback_to(savepoint, Rollback::kUser);
     entered.resume();
     while (!queued.reached() && result.wait_for(1ms) == std::future_status::timeout) {
     }
@@ -97,7 +97,7 @@ TEST_F(RowLockTest, AStampOutlastsItsWritersExplicitLock) {
     return state_of([&] { client.lock_row(a_, LockMode::kShare); });
   });
   entered.wait_until_reached();
-  writer.rollback_to(savepoint);
+  writer.rollback_to(savepoint, Rollback::kUser);
   entered.resume();
   EXPECT_EQ(other.get(), "55P03");
 }
@@ -164,7 +164,7 @@ TEST_F(RowLockTest, WaitersKeepTheirOrderThroughAPartialRollback) {
   }
   {
     Gate queued_again("row.before_wait");
-    holder.rollback_to(savepoint);
+    holder.rollback_to(savepoint, Rollback::kUser);
     queued_again.wait_until_reached();
   }
   holder.commit();

@@ -175,7 +175,7 @@ TEST_F(LockTest, RollingBackToASavepointFreesOnlyLaterRows) {
   auto on_b = blocked([&] { return Client(primary(), tree_).set(b_, "x"); });
   {
     Gate queued_again("row.before_wait");
-    holder.rollback_to(savepoint);
+    holder.rollback_to(savepoint, Rollback::kUser);
     queued_again.wait_until_reached();
   }
   EXPECT_EQ(on_b.get(), Outcome::kDone);
@@ -262,7 +262,7 @@ TEST_F(LockTest, ATransactionCanLockAnyNumberOfRows) {
   const std::string last = key_of(kRows - 2);
   EXPECT_EQ(Client(primary(), tree_).set(last, "its key stays"), Outcome::kDone);
   auto removed = blocked([&] { return Client(primary(), tree_).remove(last); });
-  loader.rollback_to(start);
+  loader.rollback_to(start, Rollback::kUser);
   EXPECT_EQ(removed.get(), Outcome::kDone);
   EXPECT_EQ(primary().core().lock_budget.used(), 0);
 }

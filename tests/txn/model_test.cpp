@@ -155,7 +155,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
       writer.savepoints.emplace_back(writer.client->savepoint(), writer.changes);
     } else if (choice < 14 && !writer.savepoints.empty()) {
       writer.savepoints.resize(1 + below(writer.savepoints.size()));
-      writer.client->rollback_to(writer.savepoints.back().first);
+      writer.client->rollback_to(writer.savepoints.back().first, Rollback::kUser);
       writer.changes = writer.savepoints.back().second;
     } else if (choice < 15) {
       check(*writer.client, seen_by(writer));

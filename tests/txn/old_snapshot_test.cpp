@@ -279,7 +279,7 @@ TEST_F(OldSnapshotTest, ChangesOnEveryShelfAreUndoneToASavepointAndAfterACrash) 
     const Savepoint savepoint = writer.savepoint();
     for (const std::uint64_t end : {std::uint64_t{600}, kRows}) {
       change(200, end);
-      writer.rollback_to(savepoint);
+      writer.rollback_to(savepoint, Rollback::kUser);
       EXPECT_TRUE(writer.rows() == at_savepoint);
     }
     writer.rollback();

@@ -17,9 +17,9 @@ TEST_F(PartialRollbackTest, DoesNotGoOverWhatAnEarlierOneUndid) {
     client.put_new(key_of(round), "outer");
     const Savepoint inner = client.savepoint();
     client.set("kept", "inner");
-    client.rollback_to(inner);
+    client.rollback_to(inner, Rollback::kUser);
     ASSERT_EQ(client.get(key_of(round)), "outer");
-    client.rollback_to(outer);
+    client.rollback_to(outer, Rollback::kUser);
   }
   EXPECT_EQ(undone, 2 * kRounds);
   client.commit();

@@ -102,7 +102,7 @@ TEST_F(PrivateTreesTest, FollowAMapThroughStatementsSavepointsAndTransactions) {
       session_->rollback();
       saved = {{}, rows = committed};
     } else if (choice == 1) {
-      session_->rollback_to(saved.first);
+      session_->rollback_to(saved.first, Rollback::kUser);
       rows = saved.second;
     } else if (choice < 5) {
       saved = {session_->savepoint(), rows};

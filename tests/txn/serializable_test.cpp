@@ -175,6 +175,39 @@ TEST_F(SerializableTest, AConflictWithAnUnsavedCommitIsFoundButNotToldYet) {
   EXPECT_TRUE(writer.is_saved(Reveals::kContents));
 }
 
+TEST_F(SerializableTest, AnEntryOfAnOwnRowOutwaitsAChoreDespiteALockTimeout) {
+  Client chore(primary(), tree_);
+  chore.put_new("side", "copied");
+  Gate waiting("row.before_wait");
+  auto outcome = in_background([&] {
+    Writer writer(*this);
+    writer.set_lock_timeout(Duration(1));
+    const Entry entry{"side", "written"};
+    return state_of([&] {
+      writer.put_for_rows(writer.begin_statement(Intent::kWrite), tree_, {&entry, 1},
+                          Expect::kNone);
+      writer.commit();
+    });
+  });
+  waiting.wait_until_reached();
+  waiting.resume();
+  EXPECT_EQ(outcome.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  chore.commit();
+  EXPECT_EQ(outcome.get(), "none");
+  EXPECT_EQ(Client(primary(), tree_).get("side"), "written");
+}
+
+TEST_F(SerializableTest, AFirstSnapshotThatFailsLeavesNone) {
+  Writer writer(*this);
+  const Savepoint start = writer.savepoint();
+  std::string unused;
+  writer.newest_view().of(tree_).read(a_, unused);
+  writer.rollback_to(start, Rollback::kUser);
+  set(a_, "changed");
+  EXPECT_EQ(state_of([&] { writer.get(b_); }), "40001");
+  EXPECT_FALSE(writer.has_snapshot());
+}
+
 // Each adds the key that the count of rows gives, in a range of its own. No lock orders them.
 TEST_F(SerializableTest, ThreadsThatCountAndInsertNeverSeeTheSameCount) {
   constexpr int kThreads = 4;

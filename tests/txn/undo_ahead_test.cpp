@@ -57,6 +57,28 @@ TEST_F(UndoAheadTest, ANewcomerTakesRowsAndTheRollbackLeavesThemAlone) {
   EXPECT_TRUE(Client(primary(), tree_).rows() == expected_);
 }
 
+TEST_F(UndoAheadTest, OnlyACommitUnderItsStampsIsMissed) {
+  for (const bool has_commit : {false, true}) {
+    Client builder(primary(), tree_, Isolation::kRepeatableRead);
+    const View view = builder.begin_statement(Transaction::Intent::kRead);
+    if (has_commit) {
+      Client earlier(primary(), tree_);
+      earlier.set(updated_, "committed");
+      earlier.commit();
+    }
+    Client cancelled(primary(), tree_);
+    scribble(cancelled);
+    Gate undoing("undo.after_change");
+    auto rollback = in_background([&] { cancelled.rollback(); });
+    undoing.wait_until_reached();
+    for (Scan scan(view.of(tree_), {}, Direction::kForward); !scan.next(100).empty();) {
+    }
+    EXPECT_EQ(builder.misses_a_commit(view, tree_), has_commit);
+    undoing.resume();
+    rollback.get();
+  }
+}
+
 TEST_F(UndoAheadTest, OneWhoWaitsIsWokenWhenTheRollbackBegins) {
   Client cancelled(primary(), tree_);
   scribble(cancelled);
@@ -83,7 +105,7 @@ TEST_F(UndoAheadTest, ARollbackToASavepointFreesOnlyWhatCameAfterIt) {
   cancelled.set(kept, "scribbled");
   scribble(cancelled);
   Gate undoing("undo.after_change");
-  auto rollback = in_background([&] { cancelled.rollback_to(savepoint); });
+  auto rollback = in_background([&] { cancelled.rollback_to(savepoint, Rollback::kUser); });
   undoing.wait_until_reached();
   take_the_rows(primary());
   EXPECT_EQ(Client(primary(), tree_).lock_row(kept, LockMode::kUpdate, WaitPolicy::kNoWait),
@@ -99,7 +121,7 @@ TEST_F(UndoAheadTest, OneWhoIsLateLeavesAKeyThatWasInsertedAgain) {
   const Savepoint savepoint = cancelled.savepoint();
   scribble(cancelled);
   Gate undoing("undo.after_change");
-  auto rollback = in_background([&] { cancelled.rollback_to(savepoint); });
+  auto rollback = in_background([&] { cancelled.rollback_to(savepoint, Rollback::kUser); });
   undoing.wait_until_reached();
   Gate late("undo.ahead");
   auto helper = in_background([&] {

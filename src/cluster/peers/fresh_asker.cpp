@@ -46,7 +46,8 @@ void FreshAsker::ask(txn::FreshReads::Round round, const std::stop_token& stop) 
        next = reads_.begin_round(after(kLongestIdleLine))) {
     channel.send({}, after(kSilenceLimit));
     const std::string_view answer = channel.receive(after(kSilenceLimit));
-    if (answer.size() != sizeof(Lsn)) {
+    // After a promotion, the other region's primary may still have its own voters' word.
+    if (answer.size() != sizeof(Lsn) || primary_() != primary) {
       return;
     }
     reads_.answer(*next, load<Lsn>(answer.data()));

@@ -20,7 +20,8 @@ class FreshAsker {
 
  private:
   void run(const std::stop_token& stop);
-  // From that round on, until the questions end or the primary cannot answer one.
+  // From that round on, until the questions end, the primary cannot answer one, or this node
+  // follows another.
   void ask(txn::FreshReads::Round round, const std::stop_token& stop);
 
   txn::FreshReads& reads_;

@@ -44,6 +44,7 @@ void Binder::allow_parameters(std::span<const TypeId> declared) {
         !relation_of_type(id, catalog)) {
       throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(id));
     }
+    note_type(id);
     statement.parameters.emplace_back(id == TypeId::kInvalid
                                           ? TypeId::kUnknown
                                           : resolve_domain(types::type_info(id).id, catalog));
@@ -120,6 +121,13 @@ void Binder::need_column(std::size_t need, catalog::ColumnPosition column) {
   auto& columns = statement.needs[need].columns;
   if (std::ranges::find(columns, column) == columns.end()) {
     columns.push_back(column);
+  }
+}
+
+void Binder::note_type(TypeId id) {
+  if (const catalog::Oid object = types::object_of(id);
+      object != catalog::kNoOid && std::ranges::count(statement.named_types, object) == 0) {
+    statement.named_types.push_back(object);
   }
 }
 

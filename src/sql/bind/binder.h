@@ -90,6 +90,9 @@ class Binder {
   // For one that is written before a function or a type. The search path has only usable ones.
   void need_schema(std::string_view name);
 
+  // For a type that the statement names, or that its client gives a parameter.
+  void note_type(TypeId id);
+
   // A record's fields are known by its type modifier, which means nothing outside this binder.
   Type record_type(std::vector<RecordField> fields);
   const std::vector<RecordField>* fields_of(Type type);  // Also of a row type.

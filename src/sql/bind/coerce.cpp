@@ -450,6 +450,7 @@ void require_equality(const Binder& binder, Type type) {
 Type bind_type(Binder& binder, const ast::TypeName& name) {
   binder.need_schema(name.name.schema);
   const Type type = resolve_type(name, binder.catalog, binder.search_path);
+  binder.note_type(type.declared().id);
   if (binder.recording != nullptr && types::object_of(type.declared().id) != 0) {
     binder.recording->substitutions[&name] = type_name(type.declared());
   }

@@ -72,6 +72,7 @@ struct StatementParts {
   std::vector<types::Type> parameters;
   std::vector<ColumnInfo> columns;          // By ColumnId.
   std::vector<catalog::Need> needs;         // The privileges that running it takes.
+  std::vector<catalog::Oid> named_types;    // The users' types, and tables' row types, in it.
   std::vector<catalog::Oid> named_schemas;  // It takes USAGE on these, for functions and types.
   std::vector<const catalog::Routine*> routines;  // And EXECUTE on these, even if an index answers.
   std::vector<const catalog::Routine*> skippable_routines;  // On these only if one does.

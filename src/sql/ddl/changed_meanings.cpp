@@ -51,7 +51,7 @@ bool unless_broken(Edit& edit, const KeySettings& settings, absl::FunctionRef<vo
       throw;
     }
   }
-  edit.transaction().rollback_to(before);
+  edit.transaction().rollback_to(before, txn::Rollback::kUser);
   edit.context().session.rolled_back_to_savepoint();
   return false;
 }

@@ -23,7 +23,7 @@ CourteousLocker::CourteousLocker(const Context& context, IfNoOrderWorks last_res
 void CourteousLocker::run(absl::FunctionRef<void()> step) {
   const txn::Savepoint start = transaction_.savepoint();
   while (const std::optional<GaveWay> gave_way = try_step(step)) {
-    transaction_.rollback_to(start);
+    transaction_.rollback_to(start, txn::Rollback::kInternal);
     context_.session.rolled_back_to_savepoint();
     session_.restore();
     holding_since_.reset();
@@ -34,7 +34,7 @@ void CourteousLocker::run(absl::FunctionRef<void()> step) {
       first_.insert(first_.begin(), gave_way->table);
     } else {
       outwait_writers(gave_way->table);
-      transaction_.rollback_to(start);
+      transaction_.rollback_to(start, txn::Rollback::kInternal);
     }
     runtime::yield_point();
   }

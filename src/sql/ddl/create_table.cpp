@@ -118,7 +118,7 @@ std::uint64_t fill(Edit& edit, const ast::QualifiedName& target, const ast::Quer
   const ast::Query insert{.body = ast::Insert{.table = target, .source = source}};
   const Context& context = edit.context();
   for (std::vector<catalog::Oid> awaited;;) {
-    const txn::View view = edit.transaction().begin_statement(Intent::kWrite);
+    const txn::View view = edit.snapshot_view();
     const CatalogPtr catalog = context.session.catalog(view);
     if (!has_columns(bind_with_parameters(edit, *source, *catalog), columns)) {
       throw Outdated(target.name.substr(1));

@@ -178,7 +178,8 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
         throw;
       }
     }
-    transaction.rollback_to(runs_own_transactions(statement) ? txn::Savepoint() : start);
+    transaction.rollback_to(runs_own_transactions(statement) ? txn::Savepoint() : start,
+                            txn::Rollback::kInternal);
     context.session.rolled_back_to_savepoint();
     session.restore();
     runtime::yield_point();

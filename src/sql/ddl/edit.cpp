@@ -27,6 +27,14 @@ class ListMark {
   std::size_t size_;
 };
 
+// By a lock that keeps others from changing it. So is each relation that the transaction has made.
+bool is_locked(txn::Transaction& transaction, Oid relation) {
+  return std::ranges::any_of(transaction.table_locks(), [&](const auto& held) {
+    return held.table == relation &&
+           (held.mode == txn::TableLock::kWrite || txn::bars_writers(held.mode));
+  });
+}
+
 }  // namespace
 
 Edit::Edit(const Context& context, Of of) : context_(context), of_(of) {}
@@ -53,19 +61,34 @@ const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const
 const Table& Edit::resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name) {
   const Table& table = catalog.resolve_table(name.schema, name.name, context_.facts.search_path());
   authority(catalog).require(*catalog.find_schema(table.schema), catalog::kUsage);
-  resolved_.emplace_back(name, table.oid);
+  resolved_.push_back({name, table.oid, table.revision});
   return table;
 }
 
 void Edit::confirm_names() {
-  for (const auto& [name, oid] : std::exchange(resolved_, {})) {
+  for (const auto& [name, oid, revision] : std::exchange(resolved_, {})) {
     const CatalogPtr newest = catalog();
     const catalog::Relation now =
         newest->find_relation(name.schema, name.name, context_.facts.search_path());
     if (!now || now.oid() != oid) {
       throw Outdated(name.name);
     }
+    catalog::SchemaReads* reads = context_.session.schema_reads();
+    if (reads != nullptr && !catalog::is_temporary(oid) && !is_locked(transaction(), oid)) {
+      reads->note_unlocked(oid, revision);
+    }
   }
+}
+
+void Edit::depend_on_all() const {
+  if (catalog::SchemaReads* reads = context_.session.schema_reads()) {
+    reads->note_all_of_newest();
+  }
+}
+
+txn::View Edit::snapshot_view() const {
+  transaction().catch_up(txn::Transaction::Intent::kWrite);
+  return transaction().begin_statement(txn::Transaction::Intent::kWrite);
 }
 
 void Edit::require(Demand demand, catalog::Relation relation,

@@ -74,7 +74,10 @@ class Edit {
   // As Catalog::resolve_table, if the current role may look into the schema. Takes no lock.
   const Table& resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name);
   // Throws Outdated if a name that it resolved has passed to another relation, as during a wait.
+  // A serializable transaction comes to depend on those relations that it has not locked.
   void confirm_names();
+  // Call if the outcome rests on which objects there are, and no lock keeps that so.
+  void depend_on_all() const;
   // Throws 42501.
   void require(Demand demand, catalog::Relation relation, const catalog::Catalog& catalog) const;
   void require_create_in(Oid schema) const;
@@ -164,6 +167,9 @@ class Edit {
   // notice.
   void skip_or_throw(bool allowed, SqlError error) const;
 
+  // A new view of the transaction's snapshot. A serializable one first moves to the newest commit,
+  // if it can, so call this once the tables are locked.
+  txn::View snapshot_view() const;
   // Whether the transaction reads from a snapshot that was taken before this statement.
   bool has_fixed_snapshot() const;
   // Throws 40001 unless that snapshot has the schema, under its newest name.
@@ -183,7 +189,12 @@ class Edit {
   CourteousLocker* locker_ = nullptr;  // Of the innermost step.
   std::unique_ptr<ChangedMeanings> meanings_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
-  std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;
+  struct Resolved {
+    ast::QualifiedName name;
+    Oid oid;
+    std::uint64_t revision;
+  };
+  std::vector<Resolved> resolved_;
   mutable absl::flat_hash_set<CatalogPtr> rights_used_;  // What authority() has pointed into.
 };
 

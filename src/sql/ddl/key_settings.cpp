@@ -72,7 +72,7 @@ bool works_under(Edit& edit, const KeySettings& settings, absl::FunctionRef<void
     }
     has_worked = false;
   }
-  edit.transaction().rollback_to(before);
+  edit.transaction().rollback_to(before, txn::Rollback::kUser);
   edit.context().session.rolled_back_to_savepoint();
   return has_worked;
 }

@@ -93,7 +93,7 @@ std::uint64_t store_result(Edit& edit, const txn::View& view, exec::Execution& e
 std::uint64_t populate(Edit& edit, Table& table) {
   const Context& context = edit.context();
   for (std::vector<Oid> awaited;;) {
-    const txn::View view = edit.transaction().begin_statement(txn::Transaction::Intent::kWrite);
+    const txn::View view = edit.snapshot_view();
     const CatalogPtr catalog = context.session.catalog(view);
     const plan::PlanPtr plan =
         plan::make_plan(bind_materialized_view(table, edit.binding(*catalog)), catalog, view);

@@ -225,8 +225,7 @@ bool rows_belong(Edit& edit, const catalog::Catalog& tree, const Table& parent, 
     return false;
   }
   if (edit.has_fixed_snapshot() &&
-      !rows_belong(edit, transaction.begin_statement(txn::Transaction::Intent::kWrite).for_checks(),
-                   tree, parent, member)) {
+      !rows_belong(edit, edit.snapshot_view().for_checks(), tree, parent, member)) {
     throw rows_changed(edit.catalog()->table(member));
   }
   return true;

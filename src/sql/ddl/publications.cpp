@@ -18,14 +18,25 @@ using catalog::Publication;
 using PublicationChange = ast::AlterPublication::Kind;
 using Oids = std::vector<Oid>;
 
-// Held alone to change any publication, and shared to create a table.
-constexpr Oid kPublicationsLock = 6104;
+// Held alone to change a publication that is FOR ALL TABLES, and shared to create a table.
+constexpr Oid kAllTablesLock = 6104;
+// Held alone to create a publication. Their names are locked as if they were in this schema.
+constexpr Oid kPublicationsLock = 6106;
 // A table's shape must fit in one log record, with the names of all its publications.
 constexpr std::size_t kMaxPublications = 1000;
 
-void lock_publications(Edit& edit) {
+void keep_new_tables_out(Edit& edit) {
+  edit.transaction().lock_table(kAllTablesLock, txn::TableLock::kExclusive);
+}
+
+// Locks the name, and with it the publication that has it, if any.
+void lock_publication(Edit& edit, std::string_view name) {
   edit.authority(*edit.catalog()).require_superuser("manage publications");
-  edit.transaction().lock_table(kPublicationsLock, txn::TableLock::kExclusive);
+  edit.lock_name(kPublicationsLock, name);
+  const CatalogPtr newest = edit.catalog();
+  if (const Publication* found = newest->find_publication(name); found && found->all_tables) {
+    keep_new_tables_out(edit);
+  }
 }
 
 catalog::ChangeKinds parse_kinds(const std::string& list) {
@@ -193,8 +204,12 @@ void require_identifying(const Table& table, const Index& index) {
 }  // namespace
 
 void create_publication(Edit& edit, const ast::CreatePublication& statement) {
-  lock_publications(edit);
+  lock_publication(edit, statement.name);
   require_new_name(edit, statement.name);
+  if (statement.all_tables) {
+    keep_new_tables_out(edit);
+  }
+  edit.transaction().lock_table(kPublicationsLock, txn::TableLock::kExclusive);
   if (edit.catalog()->publications().size() >= kMaxPublications) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} publications",
                    kMaxPublications);
@@ -211,7 +226,7 @@ void create_publication(Edit& edit, const ast::CreatePublication& statement) {
 }
 
 void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
-  lock_publications(edit);
+  lock_publication(edit, statement.name);
   Publication publication = edit.catalog()->resolve_publication(statement.name);
   if (statement.kind == PublicationChange::kSetOwner) {
     if (find_role(edit, statement.owner) != catalog::kBootstrapRole) {
@@ -221,6 +236,7 @@ void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
   }
   const catalog::ChangeKinds kinds_before = publication.kinds;
   if (statement.kind == PublicationChange::kRename) {
+    lock_publication(edit, statement.new_name);
     require_new_name(edit, statement.new_name);
     if (publication.first_name.empty()) {
       publication.first_name = publication.name;
@@ -240,8 +256,8 @@ void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
 }
 
 void drop_publications(Edit& edit, const ast::DropPublication& statement) {
-  lock_publications(edit);
   for (const std::string& name : statement.names) {
+    lock_publication(edit, name);
     const CatalogPtr newest = edit.catalog();
     if (statement.if_exists && newest->find_publication(name) == nullptr) {
       edit.notice("publication \"{}\" does not exist, skipping", name);
@@ -252,6 +268,7 @@ void drop_publications(Edit& edit, const ast::DropPublication& statement) {
     edit.erase(publication.oid);
     catalog::record_naming(edit.context().session, publication, catalog::Naming::kDropped);
     if (!publication.first_name.empty()) {  // A consumer may still know it by that.
+      edit.lock_name(kPublicationsLock, publication.first_name);
       catalog::record_naming(edit.context().session, {publication.oid, publication.first_name},
                              catalog::Naming::kDropped);
     }
@@ -262,7 +279,7 @@ void publish_new_table(Edit& edit, Table& table) {
   if (table.is_temporary()) {
     return;
   }
-  edit.transaction().lock_table(kPublicationsLock, txn::TableLock::kWrite);
+  edit.transaction().lock_table(kAllTablesLock, txn::TableLock::kWrite);
   const CatalogPtr newest = edit.catalog();
   for (const Publication& publication : newest->publications()) {
     if (publication.all_tables) {

@@ -30,6 +30,10 @@ types::Type parameter_type(Edit& edit, const ast::ParameterType& type) {
   const CatalogPtr newest = edit.catalog();
   require_may_name(edit.authority(*newest),
                    type.column.size() == 3 ? type.column[0] : type.name.name.schema, *newest);
+  if (const std::size_t parts = type.column.size(); parts == 2 || parts == 3) {
+    edit.resolve_table(
+        *newest, {.schema = parts == 3 ? type.column[0] : "", .name = type.column[parts - 2]});
+  }
   return resolve_parameter_type(type, *newest, edit.context().facts.search_path());
 }
 

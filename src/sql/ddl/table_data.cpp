@@ -62,9 +62,7 @@ void check_rule(Edit& edit, const Table& table, catalog::Columns columns, bool s
     return;
   }
   try {
-    check_rows(edit,
-               edit.transaction().begin_statement(txn::Transaction::Intent::kWrite).for_checks(),
-               table, columns, shared, check);
+    check_rows(edit, edit.snapshot_view().for_checks(), table, columns, shared, check);
   } catch (const SqlError& error) {
     if (error.state != sqlstate::kNotNullViolation && error.state != sqlstate::kCheckViolation) {
       throw;
@@ -115,13 +113,11 @@ class Merged {
 // A built tree shows the same entries to every view, this transaction's own included. So with a
 // fixed snapshot the rows are read from that, and must turn out to be the newest as well.
 txn::View view_for_build(Edit& edit) {
-  return edit.has_fixed_snapshot()
-             ? edit.transaction().begin_statement(txn::Transaction::Intent::kWrite)
-             : edit.transaction().newest_view();
+  return edit.has_fixed_snapshot() ? edit.snapshot_view() : edit.transaction().newest_view();
 }
 
 void require_newest_rows(Edit& edit, const txn::View& view, const Table& table) {
-  if (edit.has_fixed_snapshot() && view.met_newer_version()) {
+  if (edit.has_fixed_snapshot() && edit.transaction().misses_a_commit(view, table.tree)) {
     throw rows_changed(table);
   }
 }
@@ -595,7 +591,7 @@ void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& 
   }
   forget_old_layouts(table);
   table.large_value_tree = edit.transaction().create_tree(tree_kind_of(table));
-  build_from_newest_rows(edit, table, [&](const txn::View& view) {
+  build_from_newest_rows(edit, old, [&](const txn::View& view) {
     SideBuild sides(edit, view, table);
     table.tree = copy_rows(edit, view, source, table, sides);
     sides.finish();

@@ -20,6 +20,15 @@ bool is_plain_scan(const plan::Node& input, const plan::Plan& plan) {
          !(scan->filter && bound::usage_of(*scan->filter).is_volatile);
 }
 
+// Whether each row that its scans give either comes out of it, or waits for its turn to.
+bool passes_every_row(const plan::Node& node) {
+  return node.as<plan::TableScan>() != nullptr ||
+         ((node.as<plan::MergeAppend>() != nullptr || node.as<plan::Append>() != nullptr ||
+           node.as<plan::Project>() != nullptr) &&
+          std::ranges::all_of(node.inputs,
+                              [](const auto& input) { return passes_every_row(*input); }));
+}
+
 class Lock final : public Operator {
  public:
   Lock(const plan::Lock& step, const plan::Node& node, State& state)
@@ -32,6 +41,9 @@ class Lock final : public Operator {
       locked_.push_back({position_of(input().layout(), target.row)});
       if (target.policy == txn::WaitPolicy::kSkipLocked) {
         state.skipping_rows.push_back(target.row);
+        if (passes_every_row(node.input())) {
+          state.rows_in_turn.push_back(target.row);
+        }
       }
     }
   }

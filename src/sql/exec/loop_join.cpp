@@ -121,6 +121,7 @@ class LookupJoin final : public Operator {
   LookupJoin(const plan::LookupJoin& step, const plan::Node& node, State& state)
       : Operator(node, state),
         kind_(step.kind),
+        row_(step.lookup.table->row),
         fetcher_(*step.lookup.table->table, *step.lookup.index),
         decoder_(step.lookup, table_columns(*step.lookup.table, columns_read(step, node)), state),
         right_(decoder_.layout().size()),
@@ -171,6 +172,7 @@ class LookupJoin final : public Operator {
     }
     uses_->add(Usage::kScans, fetcher_.queued());
     state_.spend(plan::cost::kBatchedLookup * fetcher_.queued());
+    fetcher_.set_use(state_.use_of(row_));
     const std::span<const txn::Entry> entries = fetcher_.fetch_queued(state_.view(), arena_);
     uses_->add(Usage::kRowsRead, entries.size());
     const std::span<const RowIndex> found = fetcher_.labels();
@@ -205,6 +207,7 @@ class LookupJoin final : public Operator {
   }
 
   const JoinKind kind_;
+  const ColumnId row_;
   std::vector<EvaluatorPtr> key_sources_;
   std::vector<Argument> key_columns_;
   std::vector<Value> key_;

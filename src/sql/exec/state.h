@@ -98,6 +98,15 @@ struct State {
   absl::flat_hash_map<const bound::Rel*, std::shared_ptr<GroupedAnswers>> grouped_answers;
   std::vector<catalog::TableWriter*> writers;
   std::vector<ColumnId> skipping_rows;  // The row columns of the tables that SKIP LOCKED is for.
+  std::vector<ColumnId>
+      rows_in_turn;  // Of those, the ones whose rows it is offered in their order.
+
+  // For reads of the table that has this row column.
+  txn::ReadUse use_of(ColumnId row) const {
+    return row != ColumnId{} && std::ranges::count(skipping_rows, row) != 0
+               ? txn::ReadUse::kSkipping
+               : txn::ReadUse::kResult;
+  }
 
   plan::ParallelPlan parallel;  // Empty in a lane, and for a run on one core.
   // Set only in a lane.

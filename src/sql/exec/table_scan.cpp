@@ -78,12 +78,25 @@ class TableScan final : public Operator {
   }
 
   void choose_use() {
-    const ColumnId row = step_.table->row;
-    if (row != ColumnId{} && std::ranges::count(state_.skipping_rows, row) != 0) {
-      use_ = txn::ReadUse::kSkipping;
-    }
+    use_ = state_.use_of(step_.table->row);
     if (fetcher_) {
       fetcher_->set_use(use_);
+    }
+    if (tokens_) {
+      tokens_->set_use(use_);
+    }
+  }
+
+  bool serves_a_worker() const {
+    return use_ == txn::ReadUse::kSkipping && state_.transaction().validates_reads();
+  }
+
+  // A merge reads a row of each partition ahead. Each counts as skipped until it is locked.
+  void offer_in_turn(Entries rows) const {
+    if (std::ranges::count(state_.rows_in_turn, step_.table->row) != 0) {
+      for (const txn::Entry& row : rows) {
+        state_.transaction().note_skipped(step_.table->table->tree, row.key);
+      }
     }
   }
 
@@ -105,8 +118,11 @@ class TableScan final : public Operator {
       if (const Batch batch = entries.empty() ? from_columns(wanted) : from_rows(entries)) {
         return batch;
       }
-      // The more rows the filter turns away, the more are read at once.
-      wanted = arena_.reserved_bytes() > kBatchBytes ? wanted : std::min(2 * wanted, kBatchRows);
+      // The more rows the filter turns away, the more are read at once. But a queue's worker would
+      // then conflict with those who take the next jobs.
+      if (arena_.reserved_bytes() <= kBatchBytes && !serves_a_worker()) {
+        wanted = std::min(2 * wanted, kBatchRows);
+      }
     }
   }
 
@@ -115,6 +131,9 @@ class TableScan final : public Operator {
     state_.spend((fetcher_ ? plan::cost::kBatchedLookup : plan::cost::kScanRow) * entries.size());
     const std::size_t read = entries.size();
     entries = filter_ ? filter_->apply(entries, arena_) : entries;
+    if (serves_a_worker()) [[unlikely]] {
+      offer_in_turn(entries);
+    }
     if (!entries.empty()) {
       output_.reserve(entries.size());
       decoder_.decode(entries, read, state_.view(), arena_, output_.starts());

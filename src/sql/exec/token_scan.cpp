@@ -5,7 +5,7 @@
 
 namespace baton::sql::exec {
 
-std::optional<std::string_view> TokenScan::List::seek(const txn::View& view,
+std::optional<std::string_view> TokenScan::List::seek(const txn::TreeView& index,
                                                       std::string_view row_key) {
   constexpr std::size_t kEntriesAtOnce = 64;
   const auto row_of = [&](const txn::Entry& entry) { return entry.key.substr(token.size()); };
@@ -16,8 +16,7 @@ std::optional<std::string_view> TokenScan::List::seek(const txn::View& view,
     std::string upper = token;
     const txn::KeyRange range{
         lower, catalog::skip_past(upper) ? std::optional<std::string_view>(upper) : std::nullopt};
-    scan ? scan->restart(range)
-         : void(scan.emplace(view.of(tree), range, txn::Direction::kForward));
+    scan ? scan->restart(range) : void(scan.emplace(index, range, txn::Direction::kForward));
     entries = scan->next(kEntriesAtOnce);
     has_ended = entries.empty();
   }
@@ -70,7 +69,8 @@ bool TokenScan::advance_to_match() {
   for (std::size_t agreeing = 0, next = 0; agreeing < groups_.size(); ++agreeing) {
     std::optional<std::string_view> least;
     for (List& list : groups_[next++ % groups_.size()]) {
-      const std::optional<std::string_view> found = list.seek(state_.view(), row_key_);
+      const std::optional<std::string_view> found =
+          list.seek(state_.view().of(list.tree).for_use(use_), row_key_);
       least = found && (!least || *found < *least) ? found : least;
     }
     if (!least || (end_ && *least >= *end_)) {

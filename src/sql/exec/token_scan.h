@@ -18,13 +18,17 @@ class TokenScan {
   bool start(const txn::KeyRange& range);
   // Empty at the end. They last until the next call, and no longer than the arena.
   std::span<const txn::Entry> next(std::size_t wanted, Arena& arena);
+  void set_use(txn::ReadUse use) {
+    use_ = use;
+    fetcher_.set_use(use);
+  }
   void release() { groups_.clear(); }
 
  private:
   // The entries of one token.
   struct List {
     // Moves on to the first row whose key is at least that. Nothing if there is none.
-    std::optional<std::string_view> seek(const txn::View& view, std::string_view row_key);
+    std::optional<std::string_view> seek(const txn::TreeView& index, std::string_view row_key);
 
     TreeId tree;
     std::string token;
@@ -41,6 +45,7 @@ class TokenScan {
   const State& state_;
   std::vector<EvaluatorPtr> operands_;
   RowFetcher fetcher_;
+  txn::ReadUse use_ = txn::ReadUse::kResult;
   std::deque<Group> groups_;
   std::string row_key_;  // The least that may match.
   std::optional<std::string> end_;

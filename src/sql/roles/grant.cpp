@@ -70,6 +70,7 @@ std::vector<Target> find_targets(Edit& edit, const catalog::Catalog& catalog,
   }
   const catalog::Schema& schema = find_schema(catalog, name.name);
   edit.authority(catalog).require(schema, catalog::kUsage);
+  edit.depend_on_all();
   std::vector<Target> targets;
   for (const catalog::Routine& routine : catalog.routines()) {
     const auto other_kind =

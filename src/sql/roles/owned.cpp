@@ -82,6 +82,7 @@ void refuse_built_in(const Edit& edit, Oid role, std::string_view action) {
 
 // The newest catalog once all that the roles own is locked, so that none of it can change hands.
 CatalogPtr lock_owned(Edit& edit, std::span<const Oid> roles) {
+  edit.depend_on_all();
   edit.lock_listed([&](const Catalog& newest) {
     std::vector<Oid> owned;
     for (const Access* access : live_accesses(newest)) {

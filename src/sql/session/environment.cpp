@@ -329,13 +329,13 @@ const catalog::Catalog& Environment::catalog_of_routines() {
 }
 
 void Environment::await_fresh_start() {
-  if (is_fresh ||
+  if (is_fresh_ ||
       (transaction.isolation() == txn::Isolation::kRepeatableRead && transaction.has_snapshot())) {
     return;
   }
   const std::optional<Duration> timeout = settings.values().fresh_read_timeout;
   engine.store.fresh_reads().await(timeout ? after(*timeout) : kNever);
-  is_fresh = true;
+  is_fresh_ = true;
 }
 
 void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
@@ -346,6 +346,9 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
     for (const catalog::Need& need : plan.statement.needs) {
       need.table->virtual_rows != nullptr ? reads->note_all()
                                           : reads->note_relation(need.table->oid);
+    }
+    for (const catalog::Oid type : plan.statement.named_types) {
+      reads->note_relation(type);
     }
   }
   const catalog::Authority& role = identity.authority_of(actor);

@@ -55,12 +55,15 @@ class Environment final : public system::Host,
  public:
   Environment(Engine& shared, Client& client, const Login& login);
 
-  // For baton.fresh_reads: waits, once for each statement, until a new snapshot would be fresh.
-  // Does nothing if the transaction has its snapshot. Throws as txn::FreshReads::await() does.
+  // For baton.fresh_reads: waits until a new snapshot would be fresh. Does nothing if the
+  // transaction has its snapshot. Throws as txn::FreshReads::await() does.
   void await_fresh_start();
-  // A statement's view. In a routine, which may have turned fresh reads on, it can wait as above.
+  // One such wait serves until the session has heard from its client, run one of its statements,
+  // or let others act: by a sleep, an advisory lock or a procedure's commit. Each calls this.
+  void forget_freshness() { is_fresh_ = false; }
+  // A statement's view. It can wait as above.
   txn::View open_view(txn::Transaction::Intent intent) {
-    if (running_body != nullptr && settings.values().reads_fresh) [[unlikely]] {
+    if (settings.values().reads_fresh) [[unlikely]] {
       await_fresh_start();
     }
     block.mark_as_queried();
@@ -210,7 +213,6 @@ class Environment final : public system::Host,
   stream::SlotUser slots;
   std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
   mutable std::int64_t read_slots_at = 0;  // The start of the last statement that listed them.
-  bool is_fresh = false;  // await_fresh_start() has waited since the client's statement began.
 
  private:
   void apply_settings();
@@ -236,6 +238,7 @@ class Environment final : public system::Host,
   const exec::OtherReplicas* replicas_ = nullptr;
   decltype(Login::settings) clients_settings_;
   bool is_in_upkeep_ = false;
+  bool is_fresh_ = false;  // await_fresh_start() has waited since forget_freshness().
   // In run_under(): the settings for upkeep of another role's table, and whether it is a trial.
   SettingsPtr settings_for_others_;
   routines::CompiledCache* compiled_routines_ = nullptr;

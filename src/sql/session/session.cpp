@@ -137,12 +137,10 @@ void Session::begin_step(const SqlText& text, Step step) {
     env_.functions.statement_start = types::current_timestamp();
     text_ = text;
     idle_ = {};
-    env_.is_fresh = false;
     timer_.mark(env_.functions.statement_start);
   } else if (timer_.is_pending()) {
     timer_.mark(types::current_timestamp());
   }
-  was_just_parsed_ = false;
   env_.replies.begin_step();
   env_.use_newest_catalog();
   env_.block.ensure_started();
@@ -274,6 +272,7 @@ void Session::start(Portal& portal) {
 }
 
 void Session::run_with_retries(Portal& portal, absl::FunctionRef<void()> attempt) {
+  const absl::Cleanup next_statement_asks_again = [this] { env_.forget_freshness(); };
   if (!env_.transaction.validates_reads()) [[likely]] {
     return attempt();
   }
@@ -352,9 +351,10 @@ void Session::resume_idle_timeout() {
   }
 }
 
-void Session::stop_idle_timeout() {
+void Session::end_wait_for_client() {
   idle_timeout_.stop();
   idle_in_transaction_timeout_.stop();
+  env_.forget_freshness();
 }
 
 void Session::note_idle(Duration waited) {
@@ -411,15 +411,12 @@ void Session::prepare(std::string_view name, std::string_view text,
     env_.replies.finalize();
   }
   env_.statements.add(name, std::move(prepared));
-  was_just_parsed_ = name.empty();
 }
 
 void Session::bind(std::string_view portal_name, std::string_view statement_name,
                    std::span<const Parameter> parameters, std::span<const Format> result_formats) {
   const PreparedPtr statement = env_.statements.use(env_, statement_name);
-  const bool is_fresh = env_.is_fresh && was_just_parsed_ && statement_name.empty();
   begin_step(statement->text());
-  env_.is_fresh = is_fresh;
   const std::span<const types::Type> types = statement->parameter_types();
   if (parameters.size() != types.size()) {
     throw SqlError(sqlstate::kProtocolViolation,
@@ -620,8 +617,19 @@ void Session::sync() {
   env_.slots.keep_progress();
 }
 
+SqlError Session::judge(const SqlError& error) const try {
+  retry_.check(error);
+  return error;
+} catch (const SqlError& instead) {
+  if (instead.ends_session) {
+    throw;
+  }
+  return instead;
+}
+
 void Session::fail(const SqlError& error) {
   env_.replies.note_error(error);
+  env_.forget_freshness();
   if (error.state == sqlstate::kDeadlockDetected) {
     env_.engine.usage.count(exec::Usage::kDeadlock);
   } else if (error.state == sqlstate::kSerializationFailure && !env_.engine.store.is_primary()) {
@@ -689,8 +697,7 @@ void Session::begin_idle() {
 void Session::end_idle() {
   recent_.prefetch_and_forget();
   env_.portals.prefetch();
-  stop_idle_timeout();
-  env_.is_fresh = false;
+  end_wait_for_client();
   env_.replies.begin_exchange();
   env_.replies.set_time_limit(env_.settings.values().statement_timeout);
   runtime::Task::current().discard_interrupt();

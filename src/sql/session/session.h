@@ -70,6 +70,8 @@ class Session {
   void sync();
   // Rolls back, or leaves an explicit transaction failed.
   void fail(const SqlError& error);
+  // Before that: the error that the client is to get for a step's. It may be 40001.
+  SqlError judge(const SqlError& error) const;
   // Call after waiting for the client between two steps, so that no statement is charged for that.
   void note_idle(Duration waited);
 
@@ -117,7 +119,7 @@ class Session {
   bool await_turn();
   // Call around any other wait for a message. The session is still idle if no step has begun.
   void resume_idle_timeout();
-  void stop_idle_timeout();
+  void end_wait_for_client();
 
  private:
   void start_idle_timeout();
@@ -149,7 +151,6 @@ class Session {
   Environment env_;
   StatementRetry retry_{env_};
   SqlText text_;
-  bool was_just_parsed_ = false;  // In this exchange, so its Bind is of the same statement.
   Foresight foresight_;
   RecentMemory recent_;
   StatementTimer timer_{env_.engine.statement_log};

@@ -163,9 +163,9 @@ ddl::SessionMark mark_session(Environment& env) {
   return {[&env, effects = env.replies.lasting_effects()] {
             return effects == env.replies.lasting_effects();
           },
-          [&env, drawn = env.catalogs.drawn_values(), notified = env.notifications.mark(),
-           settings = env.settings.mark()] {
-            env.catalogs.restore(drawn);
+          [&env, drawn = std::make_shared<catalog::Session::DrawnValues>(env.catalogs),
+           notified = env.notifications.mark(), settings = env.settings.mark()] {
+            drawn->restore();
             env.notifications.rollback_to(notified);
             if (env.settings.current() != settings.current) {
               env.settings.rollback_to(settings);

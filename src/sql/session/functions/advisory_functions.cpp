@@ -14,6 +14,7 @@ using enum types::TypeId;
 
 bool take(Environment& env, const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy) {
   const bool is_taken = env.transaction.lock_advisory(lock, scope, policy);
+  env.forget_freshness();
   if (is_taken && scope == AdvisoryScope::kSession) {
     env.replies.note_lock(lock);
   }

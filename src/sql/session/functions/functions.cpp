@@ -122,13 +122,16 @@ std::string set_config(types::Row row) {
 
 // ---- Control ----
 
-Value sleep_seconds(const Call& /*call*/, double seconds) {
+Value sleep_seconds(const Call& call, double seconds) {
   constexpr double kLongestSeconds = 1e9;
   if (seconds > 0) {
     const std::chrono::duration<double> time(std::min(seconds, kLongestSeconds));
     static constexpr runtime::WaitEvent kWait{"Timeout", "PgSleep"};
     const runtime::Waiting waiting(kWait);
     runtime::sleep_for(std::chrono::ceil<Duration>(time), runtime::Interruptible::kYes);
+  }
+  if (Environment& env = env_of(call); env.is_on_own_task()) {
+    env.forget_freshness();
   }
   return void_value();
 }

@@ -54,7 +54,7 @@ Outcome attempt_in(Edit& edit, const Table& table, std::string_view subject,
     }
     failure = error;
   }
-  edit.transaction().rollback_to(before);
+  edit.transaction().rollback_to(before, txn::Rollback::kInternal);
   edit.context().session.rolled_back_to_savepoint();
   const bool is_refused = catalog::is_about_data(*failure);
   edit.context().warning(SqlError(sqlstate::kWarning, R"(in table "{}"."{}", {} {}: {})",

@@ -24,6 +24,14 @@ SqlError unsaved_holder_timed_out() {
 HeldReplies::HeldReplies(Environment& env, Client& client)
     : env_(env), client_(client), lease_(env.engine.store.read_lease()) {}
 
+Client& HeldReplies::client() {
+  require_not_withdrawn();
+  env_.transaction.require_one_state(txn::Transaction::Shown::kReply);
+  reveal_contents();
+  note_effect();
+  return client_;
+}
+
 void HeldReplies::complete(std::string_view tag) {
   require_not_withdrawn();
   client_.complete(tag);

@@ -35,13 +35,9 @@ class HeldReplies {
  public:
   HeldReplies(Environment& env, Client& client);
 
-  // To write to. Use the result at once, and do not keep it.
-  Client& client() {
-    require_not_withdrawn();
-    reveal_contents();
-    note_effect();
-    return client_;
-  }
+  // To write to. Use the result at once, and do not keep it. Throws 40001 if what the transaction
+  // has read is of no one state.
+  Client& client();
   // A command tag. The statement has told reveal() what that shows.
   void complete(std::string_view tag);
   // For what shows no data: the reply to an empty query, a warning about the transaction's own

@@ -19,6 +19,7 @@ bool can_run_twice(const ast::Statement& statement) {
 
 bool may_rest_on_rows(const SqlError& error) {
   return !runtime::is_interrupt(error) && error.state != sqlstate::kDeadlockDetected &&
+         error.state != sqlstate::kInFailedSqlTransaction &&
          error.state != sqlstate::kLockNotAvailable;
 }
 
@@ -36,7 +37,7 @@ void StatementRetry::begin(const Portal& portal) {
       std::ranges::all_of(env_.portals.named(), is_own)) {
     portal_ = &portal;
     effects_ = env_.replies.effects();
-    drawn_ = env_.catalogs.drawn_values();
+    drawn_.emplace(env_.catalogs);
     env_.block.mark_statement();
   }
 }
@@ -47,9 +48,16 @@ bool StatementRetry::is_possible(const Portal& portal) const {
 }
 
 void StatementRetry::check(const Portal& portal) const {
-  if (is_possible(portal) || (env_.transaction.is_ahead_of_snapshot() &&
-                              portal.statement()->statement()->as<ast::Transaction>() == nullptr)) {
+  if (is_possible(portal)) {
     env_.transaction.require_current_reads();
+  } else if (portal.statement()->statement()->as<ast::Transaction>() == nullptr) {
+    env_.transaction.require_one_state(txn::Transaction::Shown::kReply);
+  }
+}
+
+void StatementRetry::check(const SqlError& error) const {
+  if (may_rest_on_rows(error) && error.state != sqlstate::kSerializationFailure) {
+    env_.transaction.require_one_state(txn::Transaction::Shown::kError);
   }
 }
 
@@ -65,19 +73,16 @@ bool StatementRetry::prepare(Portal& portal, const SqlError& error) {
   if (is_possible(portal) && retries_ < kMostRetries && Clock::now() < last_retry_ &&
       transaction.could_retry_statement()) {
     portal.close();
+    portal.rewind();  // A closed one would lose its name.
     env_.block.undo_statement();
-    env_.catalogs.restore(drawn_);
+    drawn_->restore();
     if (!transaction.move_for_retry()) {
       throw is_conflict ? error : txn::concurrent_change("update");
     }
     ++retries_;
     is_retrying_ = true;
-    portal.rewind();
     env_.use_newest_catalog();
     return true;
-  }
-  if (!is_conflict) {
-    transaction.require_current_reads();
   }
   return false;
 }
@@ -85,6 +90,7 @@ bool StatementRetry::prepare(Portal& portal, const SqlError& error) {
 void StatementRetry::end() {
   if (std::exchange(portal_, nullptr) != nullptr) {
     env_.block.forget_statement_mark();
+    drawn_.reset();
   }
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/error.h"
@@ -26,8 +27,9 @@ class StatementRetry {
   // Call before rows or a tag are given to the client. Throws 40001 if they may be of no one state,
   // or if the transaction could not commit and another attempt may mend that.
   void check(const Portal& portal) const;
-  // For an attempt that has failed. Returns whether the portal is ready for another. It may throw
-  // 40001 in place of an error that rests on no one state.
+  // Call before the client is given an error. Throws 40001 if that may rest on no one state.
+  void check(const SqlError& error) const;
+  // For an attempt that has failed. Returns whether the portal is ready for another.
   bool prepare(Portal& portal, const SqlError& error);
   void end();
 
@@ -35,9 +37,9 @@ class StatementRetry {
   bool is_possible(const Portal& portal) const;
 
   Environment& env_;
-  const Portal* portal_ = nullptr;       // Null unless its statement may be run again.
-  std::uint64_t effects_ = 0;            // HeldReplies::effects(), while the attempt has had none.
-  catalog::Session::DrawnValues drawn_;  // Before the attempt.
+  const Portal* portal_ = nullptr;  // Null unless its statement may be run again.
+  std::uint64_t effects_ = 0;       // HeldReplies::effects(), while the attempt has had none.
+  std::optional<catalog::Session::DrawnValues> drawn_;  // Before the attempt.
   int retries_ = 0;
   bool is_retrying_ = false;  // Between prepare() and begin().
   Deadline last_retry_{};

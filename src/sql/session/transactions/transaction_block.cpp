@@ -98,6 +98,10 @@ void TransactionBlock::commit() {
   }
   env_.replies.require_not_withdrawn();
   env_.notifications.prepare_to_commit();
+  if (modes_.read_only && env_.catalogs.schema_reads() != nullptr &&
+      !env_.transaction.validates_reads()) [[unlikely]] {
+    validate_if_it_tells_others();
+  }
   runtime::Task& task = runtime::Task::current();
   absl::Cleanup resume = [&] { task.resume_interrupts(); };
   if (env_.transaction.id() == TxnId{}) {
@@ -115,6 +119,16 @@ void TransactionBlock::commit() {
   last_commit_ = std::max(last_commit_, number);
   std::move(resume).Invoke();
   ended(true);
+}
+
+// READ ONLY allows notifications and messages, which count as writes. Such a transaction has
+// recorded no reads, so any commit fails it. The session's later ones do, or no retry could help.
+void TransactionBlock::validate_if_it_tells_others() {
+  if (env_.transaction.tells_others() && env_.transaction.has_snapshot() &&
+      env_.catalogs.schema_reads()->may_have_read_rows()) {
+    readers_tell_others_ = true;
+    env_.transaction.validate_unrecorded_reads();
+  }
 }
 
 void TransactionBlock::rollback(std::optional<Duration> limit) {
@@ -163,6 +177,7 @@ void TransactionBlock::end_inside_procedure(bool commits, bool chain) {
     rollback();
   }
   env_.replies.finalize();
+  env_.forget_freshness();
   start(chain ? modes_ : default_modes());
   env_.functions.transaction_start = types::current_timestamp();
   env_.use_newest_catalog();
@@ -251,8 +266,10 @@ std::string_view TransactionBlock::end_block(const ast::Transaction& statement) 
 // But a transaction can write again once a savepoint that it set READ ONLY in has ended.
 void TransactionBlock::follow_modes() {
   if (savepoints_.empty()) {
-    env_.transaction.validate_reads(modes_.isolation == Isolation::kSerializable &&
-                                    !modes_.read_only);
+    const bool is_serializable = modes_.isolation == Isolation::kSerializable &&
+                                 !(modes_.began_on_replica && modes_.read_only);
+    env_.transaction.validate_reads(is_serializable && (!modes_.read_only || readers_tell_others_));
+    env_.catalogs.set_serializable(is_serializable || env_.transaction.validates_reads());
   }
 }
 
@@ -340,14 +357,15 @@ std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepo
 
 void TransactionBlock::mark_statement() {
   statement_mark_ = {{}, parts_.mark(), modes_.read_only, {}, work_.size()};
-  std::get<txn::Savepoint>(statement_mark_->parts).is_for_retry = true;
+  std::get<RowsAndLocks::Mark>(statement_mark_->parts).whose = txn::Rollback::kRetry;
 }
 
 void TransactionBlock::undo_statement() { undo_to(*statement_mark_); }
 
 void TransactionBlock::undo_to(const Savepoint& savepoint) {
   if (catalog::SchemaReads* reads = env_.catalogs.schema_reads();
-      reads != nullptr && !std::get<txn::Savepoint>(savepoint.parts).is_for_retry) {
+      reads != nullptr &&
+      std::get<RowsAndLocks::Mark>(savepoint.parts).whose == txn::Rollback::kUser) {
     reads->note_all_of_newest();  // An error may have told of anything, and DDL loses its locks.
   }
   parts_.rollback_to(savepoint.parts);

@@ -120,6 +120,7 @@ class TransactionBlock {
   Modes default_modes() const;
   void start(Modes modes);
   void commit();
+  void validate_if_it_tells_others();
   void rollback(std::optional<Duration> limit = std::nullopt);
   void ended(bool committed);
   std::string_view end_block(const ast::Transaction& statement);
@@ -140,6 +141,7 @@ class TransactionBlock {
   bool active_ = false;  // A failed block with no savepoint has already been rolled back.
   bool in_script_ = false;
   bool queried_ = false;
+  bool readers_tell_others_ = false;  // One of its READ ONLY transactions has.
   std::uint64_t statements_ = 0;
   Modes modes_;
   std::vector<Savepoint> savepoints_;

@@ -45,8 +45,12 @@ class PartList {
 };
 
 struct RowsAndLocks {
-  txn::Savepoint mark() { return transaction.savepoint(); }
-  void rollback_to(const txn::Savepoint& mark) { transaction.rollback_to(mark); }
+  struct Mark {
+    txn::Savepoint savepoint;
+    txn::Rollback whose = txn::Rollback::kUser;
+  };
+  Mark mark() { return {transaction.savepoint()}; }
+  void rollback_to(const Mark& mark) { transaction.rollback_to(mark.savepoint, mark.whose); }
   void end_transaction(bool /*committed*/) {}
 
   txn::Transaction& transaction;
