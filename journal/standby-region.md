@@ -104,7 +104,7 @@ So its partner [objects in that etcd](bugs/a-rebuilt-region-wrote.md), or makes 
 ## Two regions that are both forced
 
 After an interrupted switch both are standbys with one log. Forced without hearing of each other, they skip the same margin: the winner's `serial` went on from 134,220,566, and the loser's from 134,221,428.
-That is a [known issue](../docs/known-issues.md#a-standby-region), and a program can fix it.
+That was a known issue of 0.6.0, and [is fixed](region-rules.md).
 
 Their turns differ by one, and the higher wins. That is always the one which offered the turn last, or gave it back. So a region can count the offers since either led, and first skip the longest margin that many times.
 Epochs skip by the same count. It costs an eighth of an `int` and 3 × 10^14 of a `bigint` for each offer, if the loser is forced within ten years. A Spin model of that rule held, and failed with no count or with a count of at most one.

@@ -1,11 +1,12 @@
-/* How far sequences skip when regions are forced (force() in src/server/promote.cpp, and
+/* How far sequences skip when regions are forced (src/server/forced_promotion.cpp, and
  * src/catalog/counters.cpp). regions.pml has the turns.
  *
  * A loss skips one step, and one more for each tick since the last commit. In a tick the regions
  * together draw at most one value, which is what the margin is for.
  *
  * The promise: a region that is forced after the other starts above all that the other has given.
- * Two that are forced in an interrupted switch are a known issue, and are left out.
+ * This is the margin by time, which is all that there is before cluster version 7. forced_turns.pml
+ * has the rest.
  *
  * BROKEN_COUNTS_FROM_OWN_COMMIT: a region that lacks the other's promotion ignores its time.
  * BROKEN_FORGETS_THE_TIME: it counts from that time, but passes its own last commit's on.

@@ -33,6 +33,7 @@ enum class NewForm : std::uint8_t {
   kTightLeaves = 6,  // NodeView::settled_below() may be set.
   kUnprovenStarts = 6,
   kUpgradeMarks = 6,
+  kPartnerIds = 7,  // And what a record has of offers and of forced promotions' losses.
 };
 
 constexpr ClusterVersion version_of(NewForm form) { return static_cast<ClusterVersion>(form); }

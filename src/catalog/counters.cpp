@@ -29,8 +29,8 @@ constexpr Duration kBusyInterval = std::chrono::milliseconds(100);
 constexpr std::uint64_t kSkippedShare = 16;
 constexpr std::uint64_t kMostSkipped = 1'000'000'000;
 // A loss can take an earlier one with it, so the later must skip further, by what could have been
-// drawn in between. That is this many a millisecond, but at most a second share, of which half goes
-// in the first day.
+// drawn in between. That is this many a millisecond, up to a second share. A later loss must still
+// skip further then, so there is a third, of which half goes in the first day.
 constexpr std::uint64_t kSkippedEachMillisecond = 1000;
 constexpr std::chrono::milliseconds kHalfShareTime = std::chrono::days(1);
 // OIDs are drawn slowly, and a type's must stay in the first quarter of their range.
@@ -85,8 +85,8 @@ CounterState past_a_loss(CounterId id, const Sequence& sequence, CounterState st
   const std::uint64_t left = steps_left(sequence, state.last) / kSkippedShare;
   const std::uint64_t share = id == kOidCounter ? std::min(left, kOidShare) : left;
   const __uint128_t time = lost.count();
-  const auto for_the_time = static_cast<std::uint64_t>(
-      std::min(time * kSkippedEachMillisecond, share * time / (time + kHalfShareTime.count())));
+  const auto for_the_time = static_cast<std::uint64_t>(std::min(
+      time * kSkippedEachMillisecond, share + share * time / (time + kHalfShareTime.count())));
   const std::uint64_t steps = std::min(share, kMostSkipped) + for_the_time;
   if (sequence.cycle || steps == 0) {
     return state;

@@ -29,7 +29,7 @@ constexpr int kBadArguments = 2;
 constexpr int kMostJobs = 1024;
 constexpr int kMostReplicas = 2000;
 constexpr const char* kAboutLease =
-    "Such as 10s: a region stops writing if it cannot reach its standby for so long (none)";
+    "A region stops if it cannot reach its standby for so long. 0s allows two writers (10s)";
 // The type of an option that can make sense of a URL.
 constexpr const char* kTakesUrls = "TEXT|URL";
 

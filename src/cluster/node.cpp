@@ -27,6 +27,8 @@ Incarnation new_incarnation() {
   return Incarnation{std::uniform_int_distribution<std::uint64_t>(1)(random)};
 }
 
+bool is_in_force(Deadline lease) { return lease == kNever || ReadLease::now() < lease; }
+
 const char* role_of(const Member& node, const Record& record, bool leads) {
   if (node.page_server) {
     return "pages";
@@ -169,8 +171,10 @@ void Node::drive(const std::stop_token& stop) {
       cpu_.add_facts(facts);
       facts.device_probes = (probe_ ? *probe_ : probe_.emplace(folder_.dir())).count();
     }
+    kept_abroad_.add_facts(facts, is_voter());
     Orders orders = protocol_.step(facts, ReadLease::now());
     const bool joined = protocol_.record().revision != 0;
+    assents_until_ = orders.assents_until;
     epoch_ = protocol_.record().epoch;
     peers_.learn(protocol_.holders());
     watch_partner(facts);
@@ -213,39 +217,63 @@ void Node::watch_partner(const Facts& facts) {
   const Duration turn =
       Duration(1s) * static_cast<Duration::rep>(peers_.member_count()) /
       static_cast<Duration::rep>(is_lost ? kUrgentReadsPerSecond : kIdleReadsPerSecond);
-  peers_.set_partner(region.partner.name);
-  partner_watch_.watch(protocol_.record(),
+  peers_.set_partner(region.partner);
+  partner_watch_.watch(protocol_.record(), folder_.cluster_id(),
                        is_voter() ? (is_lost ? kQuickPause : kVotersPause)
                                   : std::max<Duration>(turn, is_lost ? kQuickPause : 1s),
                        is_voter());
 }
 
-void Node::on_sighting(const std::string& partner, const RegistryContents& contents,
-                       Deadline asked) {
-  peers_.learn_abroad(partner, contents);
+void Node::on_sighting(Sighting sighting, const RegistryContents& contents) {
+  ThreadLock lock(mutex_);
+  const bool is_partner =
+      !sighting.is_outdated && names(protocol_.record().region, sighting.cluster);
+  lock.unlock();
+  if (is_partner) {
+    peers_.learn_abroad(sighting.cluster.name, contents);
+  }
   tell([&]() REQUIRES_LOCK(mutex_) {
-    protocol_.on_sighting(partner, contents.state.record, asked);
-    if (contents.state.record.region.part != Part::kStandby &&
+    if (is_partner && sighting.record.region.part != Part::kStandby &&
         protocol_.record().region.part == Part::kStandby) {
       partners_password_ = contents.password;
     }
+    protocol_.on_sighting(std::move(sighting));
   });
 }
 
-// A standby gets no log until the record names it, since only then is its promotion looked for.
-std::string Node::why_not_fed(const Call& call) try {
-  if (has_page_servers_) {
-    return "a cluster with page servers cannot have a standby";
+std::string Node::why_turned_away(const Call& call) {
+  if (!is_abroad(call.from.name)) {
+    return "";
   }
   const ThreadLock lock(mutex_);
-  const Partner known = protocol_.record().region.partner;
-  if (known != call.cluster &&
-      (known.name != call.cluster.name || protocol_.stance() == Stance::kLeading)) {
-    protocol_.pair_with(call.cluster);
+  return has_page_servers_ ? "a cluster with page servers cannot have a standby"
+                           : protocol_.admit(call.cluster);
+}
+
+void Node::hand_over(const Call& call, replication::Channel& channel) {
+  if (!call.names.empty()) {
+    return obey_operator(channel, "hand over to the standby", [&]() REQUIRES_LOCK(mutex_) {
+      protocol_.begin_handover(call.names, call.generation);
+    });
   }
-  return known.name == call.cluster.name ? "" : "it has yet to note this standby in etcd";
-} catch (const SqlError& refusal) {
-  return refusal.message;
+  answer_call(channel, [&] {
+    bool is_called_off = false;
+    tell([&]() REQUIRES_LOCK(mutex_) { is_called_off = protocol_.call_off_handover(); });
+    return json(is_called_off);
+  });
+}
+
+void Node::forget_standby(replication::Channel& channel) {
+  const bool feeds_it = std::ranges::any_of(role_runner_.replicas(),
+                                            [](const auto& each) { return each.peer.is_abroad; });
+  obey_operator(channel, "forget the standby", [&]() REQUIRES_LOCK(mutex_) {
+    if (feeds_it) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} is running; stop it first, with its etcd",
+                     protocol_.record().region.partner.name);
+    }
+    protocol_.forget_partner();
+  });
 }
 
 void Node::canvass_others(const Names& voters) {
@@ -316,6 +344,7 @@ void Node::serve_registry(const std::stop_token& stop) {
       return;
     }
     tell([&]() REQUIRES_LOCK(mutex_) {
+      protocol_.set_cluster(peers_.cluster());
       protocol_.on_registry(state, ReadLease::now());
       if (state && protocol_.record_went_back()) {
         problem = kRecordWentBack;
@@ -414,6 +443,11 @@ void Node::answer(replication::Channel& channel) {
     }
     return;
   }
+  // Before it is admitted, or a second standby's nodes would take the names of the first one's.
+  if (const std::string why = why_turned_away(call); !why.empty()) {
+    return call.purpose == Purpose::kFollow ? channel.send(to_text(why), after(kSilenceLimit))
+                                            : void();
+  }
   const bool from_operator = call.purpose >= Purpose::kStatus &&
                              call.purpose != Purpose::kSnapshot &&
                              call.purpose != Purpose::kFreshReads;
@@ -426,7 +460,9 @@ void Node::converse(const Call& call, replication::Channel& channel) {
     case Purpose::kBeacons:
       return hear_beacons(channel);
     case Purpose::kConfirm:
-      return confirm_primary(channel, peers_, [&] { return epoch_.load() == call.epoch; });
+      return confirm_primary(channel, peers_, [&] {
+        return epoch_.load() == call.epoch && is_in_force(assents_until_);
+      });
     case Purpose::kFollow:
       return feed(call, channel);
     case Purpose::kPages:
@@ -488,14 +524,12 @@ void Node::converse(const Call& call, replication::Channel& channel) {
     case Purpose::kVouch:
       return take_operators_word(call, channel);
     case Purpose::kHandOver:
-      return obey_operator(channel, "hand over to the standby",
-                           [&]() REQUIRES_LOCK(mutex_) { protocol_.begin_handover(call.names); });
+      return hand_over(call, channel);
     case Purpose::kReopen:
       return obey_operator(channel, "go on without the standby",
                            [&]() REQUIRES_LOCK(mutex_) { protocol_.reopen(ReadLease::now()); });
     case Purpose::kForgetStandby:
-      return obey_operator(channel, "forget the standby",
-                           [&]() REQUIRES_LOCK(mutex_) { protocol_.pair_with({}); });
+      return forget_standby(channel);
   }
 }
 
@@ -514,7 +548,7 @@ void Node::take_operators_word(const Call& call, replication::Channel& channel) 
       : spdlog::warn("an operator vouches for the disks of {}", fmt::join(call.names, ", "));
   std::uint64_t word = 0;
   tell([&]() REQUIRES_LOCK(mutex_) {
-    protocol_.vouch(call.names);
+    protocol_.vouch(call.names, call.given_up);
     role_runner_.set_vouched(!call.names.empty());
     word = ++words_heard_;
   });
@@ -541,7 +575,8 @@ void Node::feed(const Call& call, replication::Channel& channel) {
   if (call.votes && !votes) {
     return;
   }
-  if (const std::string why = is_abroad(call.from.name) ? why_not_fed(call) : ""; !why.empty()) {
+  // Again, now that a change of partner would end the call.
+  if (const std::string why = why_turned_away(call); !why.empty()) {
     return channel.send(to_text(why), after(kSilenceLimit));
   }
   const auto work = [&] { role_runner_.feed(call.from, call.epoch, channel); };

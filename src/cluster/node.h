@@ -18,6 +18,7 @@
 #include "cluster/etcd/membership.h"
 #include "cluster/etcd/partner_watch.h"
 #include "cluster/folder.h"
+#include "cluster/peers/kept_abroad.h"
 #include "cluster/peers/link.h"
 #include "cluster/peers/peers.h"
 #include "cluster/peers/share_calls.h"
@@ -76,8 +77,10 @@ class Node {
   void ask_voters_for_password(const RegistryRequest& request);
 
   void watch_partner(const Facts& facts) REQUIRES_LOCK(mutex_);
-  void on_sighting(const std::string& partner, const RegistryContents& contents, Deadline asked);
-  std::string why_not_fed(const Call& call);
+  void on_sighting(Sighting sighting, const RegistryContents& contents);
+  std::string why_turned_away(const Call& call);
+  void hand_over(const Call& call, replication::Channel& channel);
+  void forget_standby(replication::Channel& channel);
 
   void canvass_others(const Names& voters);
   KnownPast tell_past();
@@ -117,7 +120,8 @@ class Node {
   std::condition_variable_any requested_;  // Or haste_ has changed.
 
   std::atomic<bool> misdialled_ = false;
-  std::atomic<Epoch> epoch_{};  // Stored before anything is done or said in it.
+  std::atomic<Epoch> epoch_{};                    // Stored before anything is done or said in it.
+  std::atomic<Deadline> assents_until_ = kNever;  // As in Orders. Stored before epoch_.
 
   // Used by registrar_ alone.
   SharedPassword password_;
@@ -132,6 +136,7 @@ class Node {
   CpuMeter cpu_;
   std::optional<DeviceProbe> probe_;  // Once it has been a voter.
   std::string last_logged_;
+  KeptAbroad kept_abroad_{peers_};
 
   EtcdWatch etcd_watch_;
   PageService pages_;

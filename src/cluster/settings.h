@@ -13,6 +13,8 @@ namespace baton::cluster {
 // A follower that is told to stop first takes a checkpoint, for at most this long.
 inline constexpr Duration kLongestLastCheckpoint = std::chrono::seconds(25);
 
+inline constexpr std::chrono::seconds kDefaultStandbyLease{10};
+
 // The same on every node of one cluster.
 struct Settings {
   std::string name;
@@ -28,8 +30,8 @@ struct Settings {
   // A cluster that is created with this is that one's standby. Later only the addresses count.
   Partner standby_of;
   // Only read then too. With it, a region that is cut off surely stops before a forced promotion
-  // ends. It is off because the region in charge then stops whenever it cannot reach the other for
-  // this long. Set it where two writers are worse than that (journal/standby-region.md).
+  // ends. The price is that the region in charge stops whenever it cannot reach the other for this
+  // long. Zero is for those to whom that is worse than two writers (journal/standby-region.md).
   std::chrono::milliseconds standby_lease{};
 
   Region first_region() const {

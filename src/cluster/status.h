@@ -74,6 +74,7 @@ struct NodeStatus {
   bool hears_partner = false;           // Its etcd has just answered this node.
   std::uint64_t standby_lag_bytes = 0;  // On a primary: saved log that its standby lacks.
   std::int64_t last_commit_time = 0;    // As in txn::Store.
+  std::uint64_t losses = 0;             // That its sequences have skipped for.
 };
 
 // The first fills in the positions and counters. The second reads pages.
@@ -89,6 +90,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     retained_bytes, cleanup_bytes, transactions, connections, requests, counters, damaged_pages,
     shards, shards_to_copy, archive_backlog_bytes, archive_broken, archived, zone, release,
     cluster_version, newest_version, stranded, refuses_writes, cleared, warming, borrows, partner,
-    is_standby, hears_partner, standby_lag_bytes, last_commit_time)
+    is_standby, hears_partner, standby_lag_bytes, last_commit_time, losses)
 
 }  // namespace baton::cluster

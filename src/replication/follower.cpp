@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "runtime/thread.h"
+#include "txn/read_lease.h"
 #include "txn/retention.h"
 
 namespace baton::replication {
@@ -23,8 +24,8 @@ constexpr Duration kConfirmationLimit = 10s;  // Long enough for a failover.
 
 }  // namespace
 
-Follower::Follower(txn::Store& store, std::string name)
-    : store_(store), log_(store.log()), name_(std::move(name)) {
+Follower::Follower(txn::Store& store, std::string name, const std::atomic<Deadline>* assents_until)
+    : store_(store), log_(store.log()), name_(std::move(name)), assents_until_(assents_until) {
   store.set_pin_confirmer([this](TxnId xmin) { return confirm_pin(xmin); });
 }
 
@@ -142,9 +143,17 @@ void Follower::take(const Batch& batch, std::uint64_t placement) {
   }
 }
 
+// The clock is read last, so that what is acknowledged was here before the lease ran out.
+Lsn Follower::position_to_acknowledge() const {
+  const Lsn durable = log_.durable();
+  const Deadline until = assents_until_ != nullptr ? assents_until_->load() : kNever;
+  return until == kNever || txn::ReadLease::now() < until ? durable
+                                                          : std::min(durable, log_.saved());
+}
+
 void Follower::acknowledge() {
   const ThreadLock lock(mutex_);
-  send(uplink_->channel, Report{.durable = log_.durable()});
+  send(uplink_->channel, Report{.durable = position_to_acknowledge()});
 }
 
 void Follower::report() {
@@ -153,7 +162,7 @@ void Follower::report() {
     return;
   }
   Uplink& uplink = *uplink_;
-  Report report{.durable = log_.durable(), .standings = uplink.relay.take_standings()};
+  Report report{.durable = position_to_acknowledge(), .standings = uplink.relay.take_standings()};
   // First, so that the xmin covers the pin of every ticket up to it.
   const std::uint64_t ticket = awaits_confirmation() ? tickets_.load() : 0;
   const bool ready = uplink.relay.ready();

@@ -28,7 +28,9 @@ class OtherHistory : public runtime::NetworkError {
 class Follower {
  public:
   // Becomes the store's pin confirmer. Must outlive the store's sessions.
-  Follower(txn::Store& store, std::string name);
+  // After the time in `assents_until`, on the read lease's clock, it helps to save no more log.
+  Follower(txn::Store& store, std::string name,
+           const std::atomic<Deadline>* assents_until = nullptr);
 
   // What the primary knows this node by. Not during follow().
   void set_name(std::string name) { name_ = std::move(name); }
@@ -66,6 +68,7 @@ class Follower {
   void let_replay_catch_up();
   void set_synchronous(bool synchronous);
   void take(const Batch& batch, std::uint64_t placement);
+  Lsn position_to_acknowledge() const;
   void acknowledge();
   void report();
   bool awaits_confirmation() const { return tickets_ > answered_.value(); }
@@ -74,6 +77,7 @@ class Follower {
   txn::Store& store_;
   log::Log& log_;
   std::string name_;
+  const std::atomic<Deadline>* const assents_until_;
 
   // Used by follow() alone.
   std::string unpacked_;

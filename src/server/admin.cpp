@@ -7,9 +7,11 @@
 #include "cluster/etcd/registry.h"
 #include "cluster/folder.h"
 #include "cluster/peers/call.h"
+#include "cluster/protocol/region.h"
 #include "replication/messages.h"
 #include "server/admin_calls.h"
 #include "server/confirmed_primary.h"
+#include "server/partner_calls.h"
 
 namespace baton::server {
 namespace {
@@ -59,6 +61,23 @@ void warm_up(const Config& config, const Member& voter, Deadline deadline) try {
   }
 } catch (const runtime::NetworkError& error) {
   spdlog::debug("{} does not warm up: {}", voter.name, error.what());
+}
+
+// They take the same log, so they must know the same version.
+std::vector<Member> members_of_standby(const Config& config, const cluster::Record& record) try {
+  const std::string& standby = record.region.partner.name;
+  std::vector<Member> members;
+  if (!standby.empty()) {
+    members = members_of(Abroad(config, record).read());
+  }
+  for (Member& member : members) {
+    member.name = cluster::name_abroad(standby, member.name);
+  }
+  return members;
+} catch (const cluster::RegistryError& error) {
+  throw refusal("cannot tell which release the standby, {}, runs: {}", record.region.partner.name,
+                error.what())
+      .with_hint("Bring its etcd back, or run baton forget --standby.");
 }
 
 }  // namespace
@@ -127,11 +146,12 @@ ClusterVersion raise_version(const Config& config) {
   if (!takes_writes(status_of_primary(config, contents))) {
     throw refusal("cannot raise the version: the cluster has no working primary");
   }
-  const auto [oldest, newest] =
-      std::ranges::minmax(members_of(contents), {}, &Member::newest_version);
-  if (newest.newest_version <= record.version) {
+  std::vector<Member> members = members_of(contents);
+  if (std::ranges::max(members, {}, &Member::newest_version).newest_version <= record.version) {
     return record.version;
   }
+  std::ranges::move(members_of_standby(config, record), std::back_inserter(members));
+  const Member oldest = std::ranges::min(members, {}, &Member::newest_version);
   if (oldest.newest_version <= record.version) {
     throw refusal("{} last ran a release that goes up to version {}; upgrade it, or forget it",
                   oldest.name, raw(oldest.newest_version));

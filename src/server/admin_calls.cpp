@@ -9,9 +9,6 @@ using cluster::NodeStatus;
 using cluster::Purpose;
 using namespace std::chrono_literals;
 
-// Commands are needed most when machines are struggling, and one stall must not end them half-way.
-constexpr Duration kPersistence = 15s;
-
 nlohmann::json ask(const Config& config, const Member& node, cluster::Call call,
                    cluster::Lines* kept) {
   if (node.host.empty()) {

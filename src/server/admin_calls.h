@@ -15,6 +15,8 @@ namespace baton::server {
 
 inline constexpr Duration kAnswerLimit = std::chrono::seconds(1);
 inline constexpr Duration kOpeningLimit = std::chrono::seconds(30);
+// Commands are needed most when machines are struggling, and one stall must not end them half-way.
+inline constexpr Duration kPersistence = std::chrono::seconds(15);
 
 template <typename... Args>
 SqlError refusal(fmt::format_string<Args...> format, Args&&... args) {

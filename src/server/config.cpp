@@ -224,7 +224,7 @@ void validate_cluster(const cluster::Settings& settings) {
       settings.standby_lease == std::chrono::seconds(0) ||
           (settings.standby_lease >= std::chrono::seconds(2) &&
            settings.standby_lease <= std::chrono::minutes(10) && !settings.standby_of.name.empty()),
-      "cluster.standby_of.lease", R"(a time from "2s" to "10min", in a standby)");
+      "cluster.standby_of.lease", R"(a time from "2s" to "10min", or "0s" for none)");
   const std::set<std::string> voters(settings.first_voters.begin(), settings.first_voters.end());
   require(voters.size() == settings.first_voters.size() && voters.size() >= 2 && voters.size() <= 3,
           "cluster.first_voters", "two or three different node names");
@@ -450,7 +450,7 @@ std::chrono::milliseconds history_of(const Config& config) {
 }
 
 std::chrono::milliseconds lease_of(const std::string& text) {
-  return text.empty() ? std::chrono::milliseconds()
+  return text.empty() ? cluster::kDefaultStandbyLease
                       : time_with_unit(text).value_or(std::chrono::milliseconds(-1));
 }
 
@@ -534,9 +534,7 @@ void write_config(const Config& config, const fs::path& file) {
     if (!settings->standby_of.name.empty()) {
       toml::table source{{"name", settings->standby_of.name},
                          {"etcd", to_toml(settings->standby_of.etcd)}};
-      if (settings->standby_lease.count() != 0) {
-        source.insert("lease", fmt::format("{}ms", settings->standby_lease.count()));
-      }
+      source.insert("lease", fmt::format("{}ms", settings->standby_lease.count()));
       table["cluster"].as_table()->insert("standby_of", source);
     }
     if (etcd_files(config).certificate != config.tls.value_or(runtime::TlsFiles{}).certificate) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "cluster/protocol/region.h"
 #include "server/admin_calls.h"
 
 namespace baton::server {
@@ -55,12 +56,12 @@ bool Hearing::is_awaited(const std::string& name, const Testimony& testimony, bo
   }
   if (Clock::now() < patience) {
     if (announced_.insert(name).second) {
-      fmt::print(stderr, "waiting up to {} s for {}\n", kWaitForMember.count(), name);
+      fmt::print(stderr, "waiting up to {} s for {}\n", kWaitForMember.count(), prefix_ + name);
     }
     return true;
   }
   if (answered_.contains(name)) {
-    throw refusal("{} has stopped answering; try again", name);
+    throw refusal("{} has stopped answering; try again", prefix_ + name);
   }
   waited_out_.insert(name);
   return false;
@@ -102,14 +103,52 @@ std::vector<KnownPast> Hearing::hear_all() {
       return nodes;
     }
     if (opening != nodes.end() && Clock::now() > end) {
-      throw refusal("{} has yet to open its log; try again, or stop it", opening->name);
+      throw refusal("{} has yet to open its log; try again, or stop it", prefix_ + opening->name);
     }
   }
 }
 
 void Hearing::name_those_down() const {
   for (const std::string& name : down_) {
-    fmt::print(stderr, "{} is down, and keeps any later commits that it has\n", name);
+    fmt::print(stderr, "{} is down, and keeps any later commits that it has\n", prefix_ + name);
+  }
+}
+
+StandbyHearing::StandbyHearing(const Config& home, const cluster::Record& own) {
+  if (own.region.part != cluster::Part::kInCharge || own.region.partner.name.empty()) {
+    return;
+  }
+  const std::optional<cluster::RegistryContents> theirs = abroad_.emplace(home, own).try_read();
+  if (theirs && theirs->state.record.region.part == cluster::Part::kStandby &&
+      theirs->state.record.region.turn <= own.region.turn) {
+    hearing_.emplace(abroad_->config(), theirs->cluster_id,
+                     cluster::name_abroad(abroad_->name(), ""));
+  } else if (!theirs) {
+    fmt::print(stderr,
+               "the standby, {}, cannot be asked, and keeps any later commits that it has\n",
+               abroad_->name());
+  }
+}
+
+void StandbyHearing::hear_all(std::vector<KnownPast>& nodes,
+                              std::map<std::string, cluster::Member>* members) {
+  if (!hearing_) {
+    return;
+  }
+  for (KnownPast& node : hearing_->hear_all()) {
+    node.name = cluster::name_abroad(abroad_->name(), node.name);
+    nodes.push_back(std::move(node));
+  }
+  if (members != nullptr) {
+    for (const auto& [name, member] : abroad_->read().members) {
+      members->emplace(cluster::name_abroad(abroad_->name(), name), member);
+    }
+  }
+}
+
+void StandbyHearing::name_those_down() const {
+  if (hearing_) {
+    hearing_->name_those_down();
   }
 }
 

@@ -96,6 +96,17 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
 
 namespace {
 
+// Returns those whose logs now count as empty.
+Names pass_over_given_up(const cluster::Forcing& forcing, std::vector<KnownPast>& nodes) {
+  Names given_up = given_up_by(forcing, nodes);
+  for (KnownPast& node : nodes) {
+    if (contains(given_up, node.name)) {
+      node = {.name = node.name, .fetching = node.fetching};
+    }
+  }
+  return given_up;
+}
+
 // The least note says that the cluster has opened before, so that an empty disk counts as one. Log
 // that no voter can offer goes in too, since the new record ends the node that has it, and the
 // election may come before that is back.
@@ -156,6 +167,15 @@ void recreate_record(const Config& config, const Names& voters, const cluster::R
   if (record.region == cluster::Region{}) {
     record.region = config.cluster->first_region();
   }
+  // A standby, or a region that is shut, has no primary to put the version back.
+  if (!record.region.partner.name.empty()) {
+    record.version = std::max(in_etcd.version, version_of(NewForm::kRegions));
+    for (const KnownPast& node : nodes) {
+      record.version = std::max(record.version, node.record.version);
+    }
+  }
+  StandbyHearing(config, record).hear_all(nodes);
+  pass_over_given_up(record.region.forcing, nodes);
   registry_of(config).recreate(id, record, note_after(nodes, voters), in_etcd.revision);
 }
 
@@ -191,7 +211,10 @@ std::string open_with_new_record(const Config& config) {
 class Recovery {
  public:
   Recovery(const Config& config, RegistryContents contents)
-      : config_(config), contents_(std::move(contents)), hearing_(config, contents_.cluster_id) {
+      : config_(config),
+        contents_(std::move(contents)),
+        hearing_(config, contents_.cluster_id),
+        standby_(config, contents_.state.record) {
     hear();
     // One that has just started on an empty disk counts only once it has enrolled.
     for (const Deadline end = after(kEnrolmentLimit); voters_.size() < 2 && Clock::now() < end;
@@ -230,6 +253,7 @@ class Recovery {
       gather_saved_log();
       require_nothing_hidden({voters_.front()});
       hearing_.name_those_down();
+      standby_.name_those_down();
       vouch(vouched);
       return await_primary_after(config_, epoch, kElectionLimit);
     } catch (const std::exception& error) {
@@ -271,11 +295,17 @@ class Recovery {
   // A copy replaces a voter's folder, so it is the last resort, and goes to the worst.
   bool bring_best_voter_further() {
     const cluster::Tip before = voters_.front().tip();
+    const auto worst = [&] {
+      const auto found = std::ranges::find_if(voters_.rbegin(), voters_.rend(), [&](auto& voter) {
+        return !contains(given_up_, voter.name);
+      });
+      return found == voters_.rend() ? voters_.back().name : found->name;
+    };
     for (const bool copies : {false, true}) {
       for (const std::string& donor : ahead()) {
         if (contains(ahead(), donor) && (!copies || (!contents_.members.at(donor).page_server &&
                                                      !contents_.members.at(donor).borrows))) {
-          fetch((copies ? voters_.back() : voters_.front()).name, donor, copies);
+          fetch(copies ? worst() : voters_.front().name, donor, copies);
         }
         if (voters_.front().tip() > before) {
           return true;
@@ -298,7 +328,8 @@ class Recovery {
                           raw(shared_prefix(voters_.front().history, first_of(donors).history)),
                           raw(first_of(donors).saved)))
           .with_hint(
-              "Bring back a voter's disk that has them. To give them up, stop those nodes first: a "
+              "Bring back a voter's disk that has them, or start a voter on an empty folder. To "
+              "give them up, stop those nodes first: a "
               "replica then sets its data aside, and a page server cannot rejoin.");
     }
   }
@@ -348,7 +379,8 @@ class Recovery {
   Reply tell(const std::string& voter, const Names& disks) {
     try {
       ask(config_, contents_.members.at(voter),
-          {.purpose = Purpose::kVouch, .names = disks, .stays = true}, &lines_);
+          {.purpose = Purpose::kVouch, .names = disks, .stays = true, .given_up = given_up_},
+          &lines_);
       return Reply::kHeard;
     } catch (const runtime::NetworkError& error) {
       return error.error_number == ECONNREFUSED ? Reply::kGone : Reply::kNone;
@@ -392,6 +424,10 @@ class Recovery {
   void hear() {
     nodes_ = hearing_.hear_all();
     contents_.members = read_registry(config_).members;  // Some may have enrolled meanwhile.
+    standby_.hear_all(nodes_, &contents_.members);
+    given_up_ = pass_over_given_up(contents_.state.record.region.forcing, nodes_);
+    std::ranges::stable_partition(nodes_,
+                                  [&](auto& node) { return !contains(given_up_, node.name); });
     std::ranges::stable_sort(nodes_, std::greater(), &KnownPast::saved_tip);
     voters_ = nodes_;
     std::erase_if(voters_, [&](const KnownPast& node) {
@@ -432,6 +468,8 @@ class Recovery {
   const Config& config_;
   RegistryContents contents_;
   Hearing hearing_;
+  StandbyHearing standby_;
+  Names given_up_;                 // Their logs are of a turn that has been given up.
   std::vector<KnownPast> nodes_;   // The furthest saved log first.
   std::vector<KnownPast> voters_;  // Those of them that vote, the best log first.
   bool has_fetched_ = false;

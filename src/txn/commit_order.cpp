@@ -95,7 +95,10 @@ void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds le
     const TxnId by_eras = end_of_recovery_jump(next, previous_loss, last_loss_, noted_lead_);
     skip_ids(restored_from_ ? end_of_restore_jump(next, *restored_from_)
                             : held_to_calendar(by_eras, next, noted_mark_, WallTime::clock::now()),
-             std::max(least_lost, time_since(last.commit_time)));
+             std::max(least_lost % kLongestLoss, time_since(last.commit_time)));
+    for (auto more = least_lost / kLongestLoss; more > 0; --more) {
+      skip_ids(TxnId{}, kLongestLoss);
+    }
   } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
     // Their numbers may jump. A primary that gave any ID had first saved its epoch's record.
     const Epoch ended_in = history.epoch_at(last.position);

@@ -98,6 +98,12 @@ TxnId end_of_restore_jump(TxnId next, TxnId least) {
   return in_whole_turns(from, std::max(raw(least), from + 1), kIdsInRing);
 }
 
+std::optional<TxnId> skip_to_own_half(TxnId id, std::uint64_t turn) {
+  return raw(id) < kCalendarStart || (raw(id) / kStreamedIds + turn) % 2 == 0
+             ? std::nullopt
+             : std::optional(TxnId{raw(id) + kStreamedIds});
+}
+
 TxnId held_to_calendar(TxnId by_eras, TxnId next, TxnId mark, WallTime now) {
   const std::uint64_t from = end_of_block(next);
   const TxnId known = std::max(TxnId{from + 1}, mark);

@@ -20,6 +20,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -29,6 +30,10 @@ namespace baton::txn {
 
 inline constexpr unsigned kEraBits = 40;
 inline constexpr std::uint64_t kIdsInEra = std::uint64_t{1} << kEraBits;
+
+// Sequences skip further after a loss that covers more time (catalog/counters.h). One of this
+// length passes any that is shorter, so a longer one is logged as several.
+inline constexpr std::chrono::milliseconds kLongestLoss = std::chrono::years(10);
 
 using WallTime = std::chrono::system_clock::time_point;
 
@@ -62,6 +67,9 @@ TxnId mark_of_new_record(std::uint64_t lead);
 TxnId end_of_skip(TxnId next, TxnId least);
 TxnId end_of_recovery_jump(TxnId next, Epoch previous_loss, Epoch loss, std::uint64_t noted_lead);
 TxnId end_of_restore_jump(TxnId next, TxnId least);
+// Two regions that are forced at one moment jump to the same ID. One has odd turns and the other
+// even ones, so each takes every other stretch of the calendar. Nothing if `id` is in its own.
+std::optional<TxnId> skip_to_own_half(TxnId id, std::uint64_t turn);
 // A recovery's, in place of `by_eras` if that is ahead of a clock that etcd's `mark` bears out.
 TxnId held_to_calendar(TxnId by_eras, TxnId next, TxnId mark, WallTime now);
 

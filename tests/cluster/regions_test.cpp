@@ -4,12 +4,13 @@
 
 #include <array>
 
-#include "cluster/protocol/region.h"
+#include "cluster/protocol/region_guard.h"
 #include "cluster/simulation/storm.h"
 
 namespace baton::cluster::simulation {
 namespace {
 
+using testing::AnyOf;
 using testing::HasSubstr;
 
 struct Regions {
@@ -51,7 +52,8 @@ struct Regions {
   World second;
 };
 
-enum class Forces : bool { kNo, kYes };
+// The last also stops a clock in each region, and forces a region that is in charge.
+enum class Forces : std::uint8_t { kNo, kYes, kAnywhere };
 
 // Returns what went wrong, or nothing.
 std::string run_regions(std::uint64_t seed, Counts& counts, Forces forces, Duration lease,
@@ -69,7 +71,13 @@ std::string run_regions(std::uint64_t seed, Counts& counts, Forces forces, Durat
     if (world.chance(0.15)) {
       wanted.cut_off_from_partner();
     }
-    if (forces == Forces::kYes && world.chance(0.2)) {
+    if (forces == Forces::kAnywhere && world.chance(0.3)) {
+      ++counts["stopped clocks"];
+      wanted.partner->cut_off_from_partner();
+      wanted.partner->stop_clock(wanted.partner->machines[seed % 3], world.up_to(8s));
+    }
+    if (forces != Forces::kNo && world.chance(0.2) &&
+        (before == Part::kStandby || forces == Forces::kAnywhere)) {
       wanted.force_promotion();
       counts["forced promotions"] += before == Part::kStandby ? 1 : 0;
     }
@@ -154,9 +162,158 @@ TEST(Regions, WithALeaseNotEvenThoseHaveTwoWriters) {
   EXPECT_GT(run_many_regions(Forces::kYes, 2s)["forced promotions"], 0);
 }
 
+TEST(Regions, NorWhileAClockStandsStill) {
+  EXPECT_GT(run_many_regions(Forces::kAnywhere, 2s)["stopped clocks"], 0);
+}
+
+// Each machine of the old region in turn sleeps through a forced promotion, clock and all.
+std::string stop_a_clock_through_a_promotion(std::uint64_t seed, World::Bug bug) {
+  Regions both(seed, 2s);
+  both.first.bug = bug;
+  EXPECT_TRUE(both.settle());
+  both.first.cut_off_from_partner();
+  both.first.stop_clock(both.first.machines[seed % 3], 8s);
+  both.second.force_promotion();
+  EXPECT_TRUE(both.promote(both.second));
+  both.pass(15s);
+  return both.first.violation;
+}
+
+TEST(Regions, ACommitOrAReplyNeedsTheLeasesOfTwoNodes) {
+  std::string caught;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(stop_a_clock_through_a_promotion(seed, World::Bug::kNone), "") << "seed " << seed;
+    caught += stop_a_clock_through_a_promotion(seed, World::Bug::kVotersNeedNoLease);
+  }
+  EXPECT_THAT(caught, HasSubstr("writes beside the other region"));
+}
+
+TEST(Regions, OneVoterWhoseClockStoodStillEndsNoOutage) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Regions both(seed);
+    World& old = both.first;
+    ASSERT_TRUE(both.settle());
+    old.cut_off_from_partner();
+    Machine& leader = *old.primary();
+    old.stop_clock(old.machines[&leader == &old.machines[1] ? 2 : 1], 2 * kShutAfter);
+    old.kill(leader);
+    EXPECT_FALSE(old.run_until([&] { return old.has_writer(); }, 60s)) << "seed " << seed;
+  }
+}
+
+// The standby is forced, lost and rebuilt while the old region is cut off.
+bool opens_beside_a_rebuilt_standby(std::uint64_t seed, World::Bug bug) {
+  Regions both(seed, 2s);
+  World& old = both.first;
+  old.bug = both.second.bug = bug;
+  EXPECT_TRUE(both.settle());
+  old.cut_off_from_partner();
+  both.second.force_promotion();
+  EXPECT_TRUE(both.promote(both.second));
+  both.second.rebuild();
+  old.cuts.clear();
+  return old.run_until([&] { return old.has_writer(); }, 30s).has_value();
+}
+
+TEST(Regions, AStandbyThatIsMadeAnewSaysNothingOfTheLastOnesPromotion) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    EXPECT_FALSE(opens_beside_a_rebuilt_standby(seed, World::Bug::kNone)) << "seed " << seed;
+  }
+  EXPECT_TRUE(opens_beside_a_rebuilt_standby(0, World::Bug::kKnowPartnerByNameAlone));
+}
+
+TEST(Regions, ARegionThatIsOpenTakesItOnAndObeysItsLease) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Regions both(seed, 2s);
+    World& old = both.first;
+    ASSERT_TRUE(both.settle());
+    old.cut_off_from_partner();
+    if (seed % 2 == 0) {
+      old.forget_standby();
+    }
+    ASSERT_TRUE(both.pass(3s));
+    both.second.rebuild();
+    old.cuts.clear();
+    old.reopen();
+    ASSERT_TRUE(both.settle()) << "seed " << seed << describe(old) << describe(both.second);
+    EXPECT_EQ(old.etcd.record.region.partner.id, both.second.id);
+    ASSERT_TRUE(both.second.etcd.record.region.is_leased);
+    old.cut_off_from_partner();
+    both.second.force_promotion();
+    EXPECT_TRUE(both.promote(both.second));
+    EXPECT_TRUE(both.pass(2 * kShutAfter)) << "seed " << seed << ": " << old.violation;
+  }
+}
+
+TEST(Regions, AnOperatorsWordWaitsForAnElectionAndEndsWithIt) {
+  Regions both(11);
+  World& old = both.first;
+  ASSERT_TRUE(both.settle());
+  old.cut_off_from_partner();
+  const auto isolate_for = [&](Duration time) {
+    for (const Machine& machine : old.machines) {
+      old.cuts.emplace(machine.address, old.etcd_address);
+    }
+    old.kill(*old.primary());
+    both.pass(time);
+    old.cuts.clear();
+    old.cut_off_from_partner();
+  };
+  Regions::restart_all(old);
+  ASSERT_TRUE(both.pass(1s));
+  old.reopen();
+  old.cuts.emplace(old.machines[0].address, old.etcd_address);
+  old.machines[0].paused_until = old.now + 4 * kShutAfter;
+  ASSERT_FALSE(old.run_until([&] { return old.has_writer(); }, 4 * kShutAfter));
+  old.cuts.erase({old.machines[0].address, old.etcd_address});
+  ASSERT_TRUE(old.run_until([&] { return old.has_writer(); }, 10s));
+  ASSERT_TRUE(both.pass(1s));
+  isolate_for(2 * kShutAfter);
+  EXPECT_FALSE(old.run_until([&] { return old.has_writer(); }, 30s));
+}
+
+TEST(Regions, AnOfferIsOnlyForTheRecordThatItWasMadeTo) {
+  for (const ClusterVersion version : {ClusterVersion{6}, ClusterVersion{7}}) {
+    const Record giver = handed_over({.epoch = Epoch{1}, .version = version}, Lsn{1}, "first");
+    Record taker{.generation = "first", .region = {.part = Part::kStandby}};
+    taker.region.partners_epoch = Epoch{1};
+    EXPECT_TRUE(is_offered(giver, taker));
+    EXPECT_FALSE(is_offered(giver, {.generation = "anew", .region = {.part = Part::kStandby}}));
+    taker.generation = "again";
+    EXPECT_EQ(is_offered(giver, taker), version == ClusterVersion{6});
+  }
+}
+
+TEST(Regions, AHandoverThatIsCalledOffDoesNotEndLater) {
+  Regions both(1);
+  ASSERT_TRUE(both.settle());
+  both.first.cut_off_from_partner();
+  ASSERT_TRUE(both.pass(500ms));
+  both.second.step_towards_promotion({});
+  ASSERT_TRUE(both.pass(500ms));
+  ASSERT_FALSE(both.first.has_writer());
+  both.first.step_towards_promotion({});
+  both.first.cuts.clear();
+  ASSERT_TRUE(both.pass(10s));
+  EXPECT_TRUE(both.first.has_writer());
+}
+
+TEST(Regions, TheNextPrimaryHereGivesUpNoReplicaForWhatTheLastOneSaid) {
+  Regions both(1);
+  ASSERT_TRUE(both.settle());
+  both.first.primary()->process->lapsed = {"n3"};
+  ASSERT_TRUE(both.pass(1s));
+  for (World* region : {&both.second, &both.first}) {
+    ASSERT_TRUE(both.promote(*region));
+    ASSERT_TRUE(both.settle());
+  }
+  EXPECT_EQ(both.first.primary()->process->lapsed, Names{});
+}
+
 TEST(Regions, CatchesAHandoverAtTheSavedPosition) {
   EXPECT_THAT(first_violation_in_regions(World::Bug::kHandOverAtSaved),
-              HasSubstr("saves more than it has handed over"));
+              AnyOf(HasSubstr("saves more than it has handed over"),
+                    HasSubstr("leads without all that was saved")));
 }
 
 // Answers from before the promotion reach the old region's nodes as they wake.
@@ -188,8 +345,8 @@ TEST(Regions, ALeaseStartsWithItsQuestion) {
   EXPECT_THAT(caught, HasSubstr("writes beside the other region"));
 }
 
-TEST(Regions, AJumpOfTheClockDoesNotShortenTheWaitForTheLease) {
-  Regions both(7, 10s);
+void jump_clocks_during_the_wait(std::uint64_t seed) {
+  Regions both(seed, 10s);
   ASSERT_TRUE(both.settle());
   both.first.cut_off_from_partner();
   both.second.force_promotion();
@@ -199,6 +356,12 @@ TEST(Regions, AJumpOfTheClockDoesNotShortenTheWaitForTheLease) {
   }
   EXPECT_TRUE(both.promote(both.second));
   EXPECT_EQ(both.first.violation, "");
+}
+
+TEST(Regions, AJumpOfTheClockDoesNotShortenTheWaitForTheLease) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    jump_clocks_during_the_wait(seed);
+  }
 }
 
 // With `is_told`, only the primary reaches the standby in between.
@@ -242,7 +405,7 @@ void force_after_shortening_the_lease(bool forgets, bool is_ever_read) {
   old.cut_off_from_partner();
   ASSERT_TRUE(both.pass(1s));
   if (forgets) {
-    old.primary()->process->protocol.pair_with({});
+    old.forget_standby();
     ASSERT_TRUE(both.pass(1s));
   }
   both.second.etcd.record.region.lease_ms = 2000;
@@ -275,7 +438,7 @@ TEST(RegionGuard, AForgottenPartnersPromotionStopsNothing) {
   Record paired{.revision = 1, .region = {.partner = {.name = "west"}}};
   Record alone{.revision = 2};
   RegionGuard guard;
-  guard.on_sighting({.region = {.turn = 1}}, {});
+  guard.on_sighting(paired, {{"west"}, {.region = {.turn = 1}}});
   ASSERT_TRUE(guard.is_superseded(paired));
   guard.on_record(paired, alone);
   EXPECT_EQ(guard.following_partner(alone, {}), std::nullopt);
@@ -364,12 +527,15 @@ TEST(Regions, OneThatHearsOfAPromotionStopsEvenWithoutItsOwnEtcd) {
   EXPECT_FALSE(old.run_until([&] { return old.has_writer(); }, 30s));
 }
 
-TEST(Regions, APrimaryHasItsLeaseThroughAVoter) {
+TEST(Regions, APrimaryThatAloneLacksTheLeaseHandsOver) {
   Regions both(5, 2s);
   World& old = both.first;
   ASSERT_TRUE(both.settle());
   ASSERT_TRUE(old.etcd.record.region.is_leased);
-  old.cuts.emplace(old.primary()->address, both.second.etcd_address);
+  const Machine* cut_off = old.primary();
+  old.cuts.emplace(cut_off->address, both.second.etcd_address);
+  const auto has_moved = [&] { return old.has_writer() && old.primary() != cut_off; };
+  EXPECT_TRUE(old.run_until(has_moved, 6s));
   EXPECT_FALSE(old.run_until([&] { return !old.has_writer(); }, 30s));
   old.cut_off_from_partner();
   EXPECT_TRUE(old.run_until([&] { return !old.has_writer(); }, 2200ms));

@@ -1,6 +1,7 @@
 """A region that has lost its etcd, and perhaps its disks, is started from its old settings."""
 
 import contextlib
+import json
 import shutil
 import subprocess
 import time
@@ -28,6 +29,22 @@ def cut_off(region):
             stack.enter_context(paused(node["pid"]))
         stack.enter_context(without_etcd(region))
         yield
+
+
+@contextlib.contextmanager
+def running(region):
+    """As region.start(), for one whose nodes may never serve."""
+    region.process = subprocess.Popen([region.program, "up", "--dir", region.folder],
+                                      stdout=subprocess.DEVNULL)
+    command = [region.program, "status", "--dir", region.folder, "--json"]
+
+    def have_joined():
+        printed = subprocess.run(command, capture_output=True).stdout
+        nodes = json.loads(printed)["nodes"] if printed else []
+        return sum(bool(node["partner"]) for node in nodes) == 3
+    wait_until(have_joined, "its nodes have read their record")
+    yield
+    region.stop()
 
 
 def wait_until_it_hears(region):
@@ -123,6 +140,20 @@ def test_one_that_has_led_in_a_higher_epoch_comes_back(regions, baton):  # noqa:
     assert len(list(east.folder.glob("node*/given-up-*"))) >= 2
     promote(baton, east)
     assert fresh_rows(east, None) == [1, kept]
+
+
+def test_one_whose_etcd_is_from_before_it_had_a_standby_is_no_stranger(cluster, baton,
+                                                                       pair_with):  # noqa: F811
+    cluster.psql("CREATE TABLE t (n serial PRIMARY KEY)")
+    etcd = Etcd(cluster)
+    etcd.back_up()
+    standby = pair_with(cluster)
+    check_equal(cluster, standby)
+    cluster.kill(0, 1, 2)
+    etcd.restore()
+    restored = etcd.get("record")
+    wait_until_it_hears(standby)
+    assert etcd.get("record") == restored
 
 
 def test_a_node_logs_each_new_reason(cluster):

@@ -21,8 +21,11 @@ ACCOUNTS = 300
 
 @pytest.fixture
 def pair_with(start_cluster):
-    def start(source, *options, replicas=2):
-        return start_cluster(replicas, options=[f"--standby-of={source.folder}", *options])
+    """With no lease, unless it is given one, since a forced promotion waits for that."""
+    def start(source, *options, replicas=2, lease="0s", program="baton"):
+        options += (f"--standby-lease={lease}",) if lease else ()
+        return start_cluster(replicas, options=[f"--standby-of={source.folder}", *options],
+                             program=program)
     return start
 
 
@@ -267,7 +270,7 @@ def test_an_operator_reopens_a_region_and_forgets_its_standby(regions, baton, pa
 
 def test_with_a_lease_a_region_that_is_cut_off_stops(cluster, pair_with, baton):
     cluster.psql("CREATE TABLE t (n serial PRIMARY KEY)")
-    standby = pair_with(cluster, "--standby-lease=3s")
+    standby = pair_with(cluster, lease="3s")
     with cluster.connect() as session, cluster.connect((cluster.primary() + 1) % 3) as reader:
         session.execute("BEGIN; INSERT INTO t DEFAULT VALUES")
         reader.execute("SET baton.fresh_reads = on; SET baton.fresh_reads_timeout = '500ms'")

@@ -236,6 +236,18 @@ void write_node(const server::Config& config, const fs::path& folder) {
              own.string());
 }
 
+// Settings that are there stay as they are, so the options must say nothing new.
+void require_made_as_standby(const server::Config& known, const InitOptions& options) {
+  const server::Config source = any_known_node(options.standby_of).value_or(server::Config{});
+  if (!known.cluster || !source.cluster || known.cluster->standby_of.name != source.cluster->name ||
+      (!options.standby_lease.empty() &&
+       server::lease_of(options.standby_lease) != known.cluster->standby_lease)) {
+    throw std::runtime_error(fmt::format(
+        "{} holds a deployment that was not made as that standby; name a new folder with --dir",
+        options.folder.string()));
+  }
+}
+
 }  // namespace
 
 void init(const InitOptions& options) {
@@ -244,6 +256,9 @@ void init(const InitOptions& options) {
   if (!known && fs::exists(options.folder) && !fs::is_empty(options.folder)) {
     throw std::runtime_error(
         fmt::format("{} is not empty, and was not made by `baton init`", options.folder.string()));
+  }
+  if (known && !options.standby_of.empty()) {
+    require_made_as_standby(*known, options);
   }
   const bool is_standby = !known && !options.standby_of.empty();
   const std::string password =

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/crypto.h"
+#include "base/forms.h"
 #include "cluster/json.h"
 #include "cluster/protocol/region.h"
 
@@ -132,10 +133,13 @@ RegistryContents EtcdRegistry::create() {
   const Names& voters = settings_.first_voters;
   // A partner that has the data objects to anything but its own standby.
   const bool is_let = read().objector == name_abroad(settings_.standby_of.name, "");
+  // A standby takes its partner's version, and must not raise that by being promoted.
+  const ClusterVersion version =
+      settings_.standby_of.name.empty() ? kThisRelease.newest : version_of(NewForm::kRegions);
   return found(random_hex(16),
                {.primary = voters.front(),
                 .voters = voters,
-                .version = kThisRelease.newest,
+                .version = version,
                 .region = settings_.first_region()},
                {}, {{"record", 0}, {"objector", is_let ? revisions_.at("objector") : 0}});
 }

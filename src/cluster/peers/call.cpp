@@ -11,7 +11,7 @@ using replication::Channel;
 using replication::kPatience;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Call, purpose, to, generation, from, epoch, votes,
-                                                names, may_copy, version, stays, cluster)
+                                                names, may_copy, version, stays, cluster, given_up)
 
 void place_call(Channel& channel, const replication::Secret& secret, const Call& call,
                 Deadline deadline) {

@@ -40,7 +40,7 @@ enum class Purpose : std::uint8_t {
   kWarmUp,      // Of the same, with many answers.
   kFreshReads,  // The conversation of fresh_asker.h. Only nodes ask this.
   // An operator's again, as in protocol/protocol.h.
-  kHandOver,
+  kHandOver,  // With no names, it calls one off.
   kReopen,
   kForgetStandby,
   kLenders,  // Of roles/lenders.h. Only nodes ask this.
@@ -50,8 +50,8 @@ struct Call {
   Purpose purpose = Purpose::kStatus;
   // If not empty, no other node answers. An address may have passed to one.
   std::string to;
+  std::string generation;  // In a handover, the standby's. Otherwise the callee's, from a node.
   // From a node only.
-  std::string generation;
   Member from;
   Epoch epoch{};
   bool votes = false;  // As far as it knows.
@@ -61,6 +61,7 @@ struct Call {
   ClusterVersion version{};  // The least after a switchover.
   bool stays = false;        // The caller vouches only until it hangs up.
   Partner cluster{};         // The caller's own, if that is not the callee's.
+  Names given_up{};          // Beside the disks: the voters whose logs count as empty.
 };
 
 // Proves the secret on a new connection and sends the call.

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "cluster/protocol/region.h"
 #include "runtime/resolver.h"
 
 namespace baton::cluster {
@@ -20,6 +19,7 @@ void Peers::learn(const RegistryContents& contents) {
   }
   const ThreadLock lock(mutex_);
   generation_ = contents.state.record.generation;
+  cluster_.id = contents.cluster_id;
   member_count_ = contents.member_count;
   if (contents.members.size() == contents.member_count) {
     const auto forgotten = [&](const auto& each) {
@@ -40,13 +40,27 @@ void Peers::learn(const Holders& holders) {
   }
 }
 
-void Peers::set_partner(const std::string& partner) {
+void Peers::set_partner(const Partner& partner) {
   const ThreadLock lock(mutex_);
+  if (partner.name != partner_.name || (!partner_.id.empty() && partner.id != partner_.id)) {
+    if (partner.name != partner_.name) {
+      abroad_.clear();
+    }
+    std::erase_if(holders_, [](const auto& each) { return is_abroad(each.first); });
+    for (const Caller& caller : callers_) {
+      if (is_abroad(caller.member.name)) {
+        caller.channel.shutdown();
+      }
+    }
+  }
   if (partner != partner_) {
     partner_ = partner;
-    abroad_.clear();
-    std::erase_if(holders_, [](const auto& each) { return is_abroad(each.first); });
   }
+}
+
+Partner Peers::cluster() {
+  const ThreadLock lock(mutex_);
+  return cluster_;
 }
 
 void Peers::learn_abroad(const std::string& partner, const RegistryContents& contents) {
@@ -54,7 +68,7 @@ void Peers::learn_abroad(const std::string& partner, const RegistryContents& con
     runtime::resolve_ahead(member.host);
   }
   const ThreadLock lock(mutex_);
-  if (partner != partner_) {
+  if (partner != partner_.name) {
     return;
   }
   partners_generation_ = contents.state.record.generation;
@@ -66,8 +80,6 @@ void Peers::learn_abroad(const std::string& partner, const RegistryContents& con
     abroad_[member.name] = member;
   }
 }
-
-std::string Peers::own_name_abroad() const { return name_abroad(cluster_.name, self_.name); }
 
 std::string Peers::name_here(const std::string& name, const std::string& speaker) const {
   return !is_abroad(speaker) ? name
@@ -137,8 +149,8 @@ Names Peers::possible_followers() {
   Names names = other_members();
   const ThreadLock lock(mutex_);
   std::ranges::copy(abroad_ | std::views::keys, std::back_inserter(names));
-  if (abroad_.empty() && !partner_.empty()) {
-    names.push_back(name_abroad(partner_, ""));
+  if (abroad_.empty() && !partner_.name.empty()) {
+    names.push_back(name_abroad(partner_.name, ""));
   }
   return names;
 }

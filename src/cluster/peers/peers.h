@@ -9,6 +9,7 @@
 #include "base/thread_mutex.h"
 #include "cluster/etcd/registry.h"
 #include "cluster/peers/call.h"
+#include "cluster/protocol/region.h"
 #include "replication/channel.h"
 
 namespace baton::cluster {
@@ -19,7 +20,10 @@ namespace baton::cluster {
 class Peers {
  public:
   Peers(Member self, replication::Secret secret, Partner cluster = {})
-      : self_(std::move(self)), secret_(std::move(secret)), cluster_(std::move(cluster)) {}
+      : self_(std::move(self)),
+        secret_(std::move(secret)),
+        name_abroad_(name_abroad(cluster.name, self_.name)),
+        cluster_(std::move(cluster)) {}
 
   // Without its serial, which it gets from etcd.
   const Member& self() const { return self_; }
@@ -28,11 +32,14 @@ class Peers {
 
   void learn(const RegistryContents& contents);
   void learn(const Holders& holders);
-  // The other region, or none. Its nodes go by the names of protocol/region.h.
-  void set_partner(const std::string& partner);
+  // The other region, or none. Its nodes go by the names of protocol/region.h. Whatever the last
+  // one's nodes had called about ends.
+  void set_partner(const Partner& partner);
+  // This node's own, with its id once etcd has answered.
+  Partner cluster();
   void learn_abroad(const std::string& partner, const RegistryContents& contents);
   // What the partner calls this node.
-  std::string own_name_abroad() const;
+  const std::string& own_name_abroad() const { return name_abroad_; }
   // What this node calls the one that the partner's `speaker` calls `name`.
   std::string name_here(const std::string& name, const std::string& speaker) const;
   // Runs `converse`, unless the caller has lost its name, or is a node of another cluster, or of
@@ -70,12 +77,13 @@ class Peers {
 
   const Member self_;
   const replication::Secret secret_;
-  const Partner cluster_;
+  const std::string name_abroad_;
   std::atomic<Serial> serial_ = 0;
   ThreadMutex mutex_;
   std::string generation_ GUARDED_BY_LOCK(mutex_);
   std::map<std::string, Member> members_ GUARDED_BY_LOCK(mutex_);
-  std::string partner_ GUARDED_BY_LOCK(mutex_);
+  Partner cluster_ GUARDED_BY_LOCK(mutex_);
+  Partner partner_ GUARDED_BY_LOCK(mutex_);
   std::string partners_generation_ GUARDED_BY_LOCK(mutex_);
   std::map<std::string, Member> abroad_ GUARDED_BY_LOCK(mutex_);
   Holders holders_ GUARDED_BY_LOCK(mutex_);

@@ -12,11 +12,14 @@ namespace {
 
 constexpr Duration kCandidacyLimit = std::chrono::seconds(3);
 
+}  // namespace
+
 // One that is `bound` by a promise counts only among all three.
-Vote vote_of(const Beacon& beacon, bool bound) {
+Vote Protocol::vote_of(const Beacon& beacon, bool bound) const {
+  const bool is_given_up = !vouched_.empty() && contains(given_up_, beacon.from);
   return {.name = beacon.from,
           .incarnation = beacon.incarnation,
-          .tip = beacon.tip,
+          .tip = is_given_up ? Tip{} : beacon.tip,
           .replayed = beacon.replayed,
           .trusted = beacon.trusted && !bound,
           .intact = beacon.intact && !bound,
@@ -24,11 +27,9 @@ Vote vote_of(const Beacon& beacon, bool bound) {
           .cleared = beacon.cleared};
 }
 
-}  // namespace
-
 // Until its first primary has opened, a region that was forced cannot show that its log is whole.
 std::string Protocol::why_no_election(Deadline now) const {
-  std::string why = guard_.why_shut(record_, now);
+  std::string why = guard_.why_no_election(record_, now);
   return why.empty() && record_.region.part == Part::kForced && vouched_.empty()
              ? "a forced promotion has begun; finish it with baton promote --force"
              : why;
@@ -51,7 +52,8 @@ void Protocol::count_votes(const Beacon& own, Deadline now) {
   if (missing && vouched != record_.vouched) {
     obstacle_ = *missing;  // Only another word from the operator can help.
   }
-  const bool may_lead = own.fenced && why_no_election(now).empty() &&
+  const bool may_lead = own.fenced && vote_of(own, false).tip == own.tip &&
+                        why_no_election(now).empty() &&
                         (record_.region.part != Part::kForced || !vouched.empty());
   const bool someone_can_win = may_lead && !missing;
   std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });

@@ -14,13 +14,13 @@ constexpr std::uint64_t kMostHeirBacklogBytes = 64 << 20;
 
 }  // namespace
 
-void Protocol::begin_handover(Names awaited) {
+void Protocol::begin_handover(Names awaited, std::string taker) {
   const auto is_of_standby = [this](const std::string& node) {
     return is_abroad(node) && cluster_of(node) == record_.region.partner.name;
   };
   if (stance_ != Stance::kLeading || needs_damaged_log_ || awaited.empty() ||
       !std::ranges::all_of(awaited, is_of_standby) ||
-      !tenure_->begin_handover(std::move(awaited), awake_)) {
+      !tenure_->begin_handover(std::move(awaited), std::move(taker), awake_)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "{} is not a working primary of that standby, or is busy with another change",
                    name_);

@@ -75,9 +75,6 @@ void Protocol::on_beacon(const Beacon& beacon, Deadline now) {
   }
   if (tenure_) {
     tenure_->on_beacon(beacon, awake_);
-    if (has_same_partner && beacon.record.epoch == record_.epoch) {
-      guard_.on_lease_returned(beacon);
-    }
   } else if (beacon.from == record_.primary && beacon.record.epoch == record_.epoch) {
     hear_primary(beacon, now);
   }
@@ -124,26 +121,35 @@ void Protocol::on_findings(const Findings& findings) {
   }
 }
 
-void Protocol::on_sighting(const std::string& cluster, const Record& record, Deadline asked) {
-  if (cluster == record_.region.partner.name) {
-    guard_.on_sighting(record, asked);
+void Protocol::on_sighting(Sighting sighting) {
+  if (sighting.cluster.name == record_.region.partner.name) {
+    guard_.on_sighting(record_, std::move(sighting));
   }
 }
 
-void Protocol::pair_with(const Partner& partner) {
-  const std::string& present = record_.region.partner.name;
+std::string Protocol::admit(Partner caller) {
+  const Partner& present = record_.region.partner;
+  if (!admits(record_.version, NewForm::kRegions)) {
+    return fmt::format("a standby needs cluster version {}", raw(version_of(NewForm::kRegions)));
+  }
+  if (std::string why = guard_.why_turned_away(record_, caller); !why.empty()) {
+    return why;
+  }
+  const bool is_named = names(record_.region, caller);
+  if (!admits(record_.version, NewForm::kPartnerIds)) {
+    caller.id.clear();
+  }
+  if (stance_ == Stance::kLeading && caller != present) {
+    guard_.pair_with(std::move(caller));
+  }
+  return is_named ? "" : "it has yet to note this standby in etcd";
+}
+
+void Protocol::forget_partner() {
   if (!tenure_) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{} is not the primary", name_);
   }
-  if (!admits(record_.version, NewForm::kRegions)) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "a standby needs cluster version {}",
-                   raw(version_of(NewForm::kRegions)));
-  }
-  if (!partner.name.empty() && !present.empty() && partner.name != present) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "it already has a standby, {}; see baton forget --standby", present);
-  }
-  guard_.pair_with(partner);
+  guard_.pair_with({});
 }
 
 std::string Protocol::weakness() const {
@@ -171,6 +177,9 @@ std::string Protocol::weakness() const {
         tenure_->lags(voter, awake_)) {
       return fmt::format("an election would need {}, whose disk is full or is not keeping up",
                          voter);
+    }
+    if (heard.beacon.is_in_doubt) {
+      return fmt::format("{} cannot reach the etcd of {}", voter, record_.region.partner.name);
     }
     if (!heard.beacon.unheard.empty()) {
       return fmt::format("{} does not hear from {}", voter, heard.beacon.unheard.front());
@@ -218,6 +227,7 @@ void Protocol::adopt(const Record& record, Tip note, const Holders& holders) {
   if (record.revision != record_.revision && !is_behind(record, record_)) {
     if (record.region.turn != record_.region.turn) {
       note_ = witnessed_ = {};
+      lapsed_.clear();  // The other region's primary has had its own list.
     }
     enter(record);
   }
@@ -283,7 +293,8 @@ bool Protocol::are_all_full(const Names& voters) const {
   return any;
 }
 
-void Protocol::vouch(Names disks) {
+void Protocol::vouch(Names disks, Names given_up) {
+  given_up_ = std::move(given_up);
   vouched_ = std::move(disks);
   vouched_at_ = last_step_;
 }
@@ -340,8 +351,9 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       proposal = guard_.following_partner(record_, now);
     }
     if (is_voter() && !facts.duty.lead && !facts.full) {
-      orders.keep_log_from = is_standby() ? facts.replayed : primarys_oldest_log_;
+      orders.keep_log_from = is_standby() ? facts.oldest_log_abroad : primarys_oldest_log_;
     }
+    orders.assents_until = is_voter() ? guard_.voters_lease(record_) : kNever;
     orders.duty = duty();
     orders.serve = may_serve(facts, now);
     const Duration interval = beacon_interval(facts, now);
@@ -411,14 +423,15 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     }
     replace_lost_heir();
     // Giving up the lead closes the store, which must be able to open again.
-    const bool is_unfit = facts.damaged || should_hand_over_for_health();
+    const bool is_unfit = facts.damaged || should_hand_over_for_health() || guard_.is_shut_alone();
     if (((is_unfit && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
       hand_over_if_others_can_elect();
     }
     if (facts.on_probation && !last_request_failed_) {
       hand_over_from_probation();
     }
-    tenure_->step(facts, !last_request_failed_, awake_);
+    // The voters of a region that is shut only seem to lag.
+    tenure_->step(facts, !last_request_failed_ && guard_.why_shut(record_, now).empty(), awake_);
     const bool hangs = hangs_alone();
     stance_ = hangs || tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
     if (std::string why = guard_.why_shut(record_, now); !why.empty()) {
@@ -489,7 +502,8 @@ Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
 std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
     return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.damaged, b.promised,
-                      b.unheard.size(), b.lacks_etcd, b.stopping, b.rival.turn, b.was_open);
+                      b.unheard.size(), b.lacks_etcd, b.stopping, b.rival.turn, b.was_open,
+                      b.is_in_doubt);
   };
   // A quiet voter keeps time with its primary, so that a lease is returned while it is fresh.
   if (interval == kQuietBeaconInterval && !tenure_) {
@@ -512,7 +526,8 @@ std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> pr
   RegistryRequest request{.revision = record_.revision, .record = std::move(proposal)};
   const Tip saved{record_.epoch, facts.saved};
   const bool probes = last_request_failed_ || now > last_noted_ + kLongestNoteInterval;
-  if (tenure_ && facts.open && (saved > note_ || (saved == note_ && probes))) {
+  const bool can_note = tenure_ && facts.open && saved >= note_;
+  if (can_note && (saved > note_ || probes || request.record)) {
     request.note = saved;
   }
   Duration pause = kRegistryInterval;
@@ -522,15 +537,18 @@ std::optional<RegistryRequest> Protocol::request_if_due(std::optional<Record> pr
              (!tenure_ && !facts.connected)) {
     pause = kRegistryRetry;  // We lack the record, or perhaps a peer's new address.
   }
-  const bool etcd_is_there = std::exchange(answer_is_fresh_, false) && !last_request_failed_;
+  const bool etcd_is_there = std::exchange(answer_is_fresh_, false) && !last_request_failed_ &&
+                             (last_request_wrote_ || !can_note);
   if (request_in_flight_ || now < last_answer_ + pause) {
     return std::nullopt;
   }
-  // A change of voter whose outcome is unknown cannot be called off, so etcd is tried first.
+  // A change of voter whose outcome is unknown cannot be called off, so etcd is tried first, with
+  // a write.
   if (request.record && tenure_ && !tenure_->switching_over()) {
     etcd_is_there ? tenure_->on_proposal_sent() : request.record.reset();
   }
   request_in_flight_ = true;
+  last_request_wrote_ = request.note.has_value();
   request.known = known();
   last_noted_ = request.note ? now : last_noted_;
   return request;

@@ -14,7 +14,7 @@
 
 #include "cluster/protocol/inquiry.h"
 #include "cluster/protocol/quorum.h"
-#include "cluster/protocol/region.h"
+#include "cluster/protocol/region_guard.h"
 #include "cluster/protocol/tenure.h"
 #include "cluster/protocol/types.h"
 
@@ -45,19 +45,24 @@ class Protocol {
   std::string begin_switchover(const std::string& target, ClusterVersion version = {});
   // For a short while, an election needs no proof once these voters take part. The winner must
   // still have been told so when it counts its votes. No disks take the word back.
-  void vouch(Names disks);
+  // The logs of `given_up` count as empty meanwhile.
+  void vouch(Names disks, Names given_up = {});
 
-  // That cluster's record, by a read of its etcd that began at `asked`.
-  void on_sighting(const std::string& cluster, const Record& record, Deadline asked);
-  // As in RegionGuard.
+  // These are as in RegionGuard.
+  void set_cluster(Partner own) { guard_.set_cluster(std::move(own)); }
+  void on_sighting(Sighting sighting);
   void reopen(Deadline now) { guard_.reopen(now); }
   bool hears_partner() const { return guard_.hears_partner(last_step_); }
-  // On a primary: has the record name that standby, or with an empty one, none. Throws SqlError if
-  // it cannot.
-  void pair_with(const Partner& partner);
+  // Why a node of that cluster gets nothing from this one, or empty. Only a cluster that the record
+  // names is watched for a promotion, so a primary first has the record name it.
+  std::string admit(Partner caller);
+  // On a primary: has the record name no standby. Throws SqlError if it cannot.
+  void forget_partner();
   // On a primary: starts giving the standby its turn, which those of its nodes must be able to
   // take. Throws SqlError if it cannot.
-  void begin_handover(Names awaited);
+  void begin_handover(Names awaited, std::string taker);
+  // Returns false if it is too late.
+  bool call_off_handover() { return !tenure_ || tenure_->call_off_handover(); }
 
   // Call after every event, and after Orders::longest_pause.
   Orders step(const Facts& facts, Deadline now);
@@ -112,6 +117,7 @@ class Protocol {
   bool is_standby() const { return record_.region.part == Part::kStandby; }
   std::string why_no_election(Deadline now) const;
   void decide_stance(const Facts& facts, Deadline now);
+  Vote vote_of(const Beacon& beacon, bool bound) const;
   void count_votes(const Beacon& own, Deadline now);
   std::optional<Record> nominate(const Beacon& own, ClusterVersion version);
   Beacon describe(const Facts& facts, Deadline now) const;
@@ -146,6 +152,7 @@ class Protocol {
   Promise promise_;
   Duration abstain_until_{};
   Names vouched_;
+  Names given_up_;         // While the word lasts.
   Deadline vouched_at_{};  // On the real clock, so that the word does not outlast a pause.
   Inquiry inquiry_;
   Tip witnessed_;  // The furthest saved log on a member that is not a voter.
@@ -177,6 +184,7 @@ class Protocol {
   Deadline last_noted_{};
   Deadline last_answer_{};
   bool answer_is_fresh_ = false;  // It has come since the last step.
+  bool last_request_wrote_ = false;
   bool last_request_failed_ = false;
 };
 

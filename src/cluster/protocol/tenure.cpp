@@ -86,12 +86,20 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
   return true;
 }
 
-bool Tenure::begin_handover(Names awaited, Duration awake) {
+bool Tenure::begin_handover(Names awaited, std::string taker, Duration awake) {
   if (change_ || handover_ || !has_opened_ || record_.region.part != Part::kInCharge) {
     return false;
   }
-  handover_ = {.awaited = std::move(awaited), .began = awake};
+  handover_ = {.awaited = std::move(awaited), .taker = std::move(taker), .began = awake};
   return true;
+}
+
+bool Tenure::call_off_handover() {
+  if (handover_ && !handover_->sent) {
+    handover_.reset();
+    proposal_.reset();
+  }
+  return !handover_;
 }
 
 // The last step's orders were sealed, so no acknowledgement has been counted since these facts.
@@ -110,7 +118,7 @@ void Tenure::advance_handover(const Facts& facts, Duration awake) {
   };
   if (handover.sent || (handover.end && facts.saved >= *handover.end &&
                         std::ranges::all_of(handover.awaited, has_all))) {
-    proposal_ = handed_over(record_, *handover.end);
+    proposal_ = handed_over(record_, *handover.end, handover.taker);
   }
 }
 

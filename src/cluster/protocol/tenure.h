@@ -54,8 +54,10 @@ class Tenure {
   void change_heir(const Beacon* other, Duration awake);
 
   // Stops saving, and once those nodes of the standby have all that was saved, gives it the turn.
-  // Returns false if another change is under way.
-  bool begin_handover(Names awaited, Duration awake);
+  // `taker` is as in handed_over(). Returns false if another change is under way.
+  bool begin_handover(Names awaited, std::string taker, Duration awake);
+  // Returns false if it is too late.
+  bool call_off_handover();
   // Nobody's acknowledgements may be counted.
   bool is_sealed() const { return handover_ && handover_->is_sealed; }
   // The next record should say this.
@@ -93,6 +95,7 @@ class Tenure {
   };
   struct Handover {
     Names awaited;
+    std::string taker;
     Duration began;
     bool is_sealed = false;
     std::optional<Lsn> end;  // Of all that can be saved.

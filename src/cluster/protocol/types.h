@@ -63,6 +63,7 @@ struct UnprovenStart {
 struct Partner {
   std::string name;
   Names etcd;
+  std::string id{};  // Empty until the two have met at cluster version 7.
 
   bool operator==(const Partner&) const = default;
 };
@@ -77,8 +78,19 @@ enum class Part : std::uint8_t {
 struct Forcing {
   Epoch epoch{};
   std::int64_t since = 0;  // No later than its last commit, in Unix microseconds. 0 if unknown.
+  // Its sequences have skipped for so many in all, which is more than in any earlier turn.
+  std::uint64_t losses = 0;
+  Epoch previous{};  // That of the last one before it, whose log it was to go on from.
 
   auto operator<=>(const Forcing&) const = default;
+};
+
+// A turn that has been handed over or given back, until the giver has seen it taken.
+struct TurnOffer {
+  std::string taker;        // The generation of the one record that may take it.
+  std::uint64_t count = 0;  // Of offers since the standby was last seen to follow.
+
+  bool operator==(const TurnOffer&) const = default;
 };
 
 // A cluster's standing towards its partner (region.h).
@@ -91,6 +103,7 @@ struct Region {
   std::uint64_t lease_ms = 0;  // A read that finds a standby grants its partner this long.
   bool is_leased = false;      // The region in charge works only while it has such a grant.
   Forcing forcing{};           // The latest that it has heard of, in either region.
+  TurnOffer offer{};
 
   bool operator==(const Region&) const = default;
 };
@@ -100,6 +113,7 @@ struct Rival {
   std::uint64_t turn = 0;
   Epoch epoch{};
   Forcing forcing{};
+  std::string id{};  // Of its cluster.
 
   auto operator<=>(const Rival&) const = default;
 };
@@ -225,7 +239,9 @@ struct Beacon {
   Rival rival;
   bool is_in_office = false;
   bool was_open = false;
-  Duration::rep region_lease_left = 0;
+  bool is_in_doubt = false;
+  bool is_excused = false;
+  bool is_reopened = false;
 };
 
 // What the node's log is used for.
@@ -269,6 +285,7 @@ struct Facts {
   TxnId id_mark{};                       // The same.
   Zones zones;                           // On a primary: of the voters and those followers.
   pages::RoomReport room;
+  std::optional<Lsn> oldest_log_abroad;  // On a standby's voter: what the primary last kept.
   ClusterVersion version = kFirstClusterVersion;         // Of its log.
   ClusterVersion newest_version = kFirstClusterVersion;  // That its release works in.
   std::optional<std::uint64_t> device_probes;            // On a voter: how many have ended.
@@ -302,6 +319,7 @@ struct Orders {
   std::vector<pages::PeerRoom> rooms;  // Of those voters.
   Deadline lease{};                    // A primary answers no read after this.
   Deadline counts_until = kNever;      // Nor does a later acknowledgement save anything.
+  Deadline assents_until = kNever;     // A voter neither acknowledges nor confirms after this.
   std::optional<Lsn> allowance;        // Writers wait while the log is longer than this.
   // A voter keeps as much log as its primary does, for replicas that are away when it takes over.
   std::optional<Lsn> keep_log_from;

@@ -90,7 +90,8 @@ Inventory FreshStart::take_inventory() {
     const RoleLock lock(role_state_);
     inventory.sound =
         role_state_.trusted && !is_damaged && !keeper_.storage_options().disk->is_out_of_room();
-    inventory.leads = role_state_.duty.lead;
+    inventory.leads = role_state_.duty.lead || (inventory.sound && following_.connected() &&
+                                                is_abroad(role_state_.duty.follow));
     const Lsn durable = log.durable();
     inventory.durable = log.history().before(durable);
   });

@@ -21,7 +21,7 @@ namespace baton::cluster {
 struct Inventory {
   // Trusted, with no known damage and not out of room, so it is not about to give its own data up.
   bool sound = false;
-  bool leads = false;
+  bool leads = false;  // In a standby: it is sound, and takes the other region's log.
   bool page_server = false;
   log::History durable;
   std::uint64_t page_bytes = 0;

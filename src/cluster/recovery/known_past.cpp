@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/peers/call.h"
+#include "cluster/protocol/region.h"
 
 namespace baton::cluster {
 
@@ -45,6 +46,28 @@ std::vector<KnownPast> canvass(const std::vector<Member>& members, const std::st
   });
   std::erase_if(known_pasts, [](const KnownPast& each) { return each.name.empty(); });
   return known_pasts;
+}
+
+Names given_up_by(const Forcing& forcing, const std::vector<KnownPast>& nodes) {
+  for (const Epoch forced_in : {forcing.epoch, forcing.previous}) {
+    std::optional<Epoch> opening;
+    for (const KnownPast& node : nodes) {
+      const std::optional<Epoch> own = opening_of(forced_in, node.history);
+      opening = own && (!opening || own < opening) ? own : opening;
+    }
+    if (!opening) {
+      continue;
+    }
+    Names names;
+    for (const KnownPast& node : nodes) {
+      const log::History history = node.on_disk().history;
+      if (opening_of(forced_in, history) != opening && history.last_epoch() > *opening) {
+        names.push_back(node.name);
+      }
+    }
+    return names;
+  }
+  return {};
 }
 
 Findings findings_of(const std::vector<KnownPast>& known_pasts, std::size_t asked) {

@@ -23,6 +23,7 @@ struct KnownPast {
   log::History history;
   Lsn saved = log::kLogStart;
   ShutFolder shut;  // The two above are only of log that it can use.
+  Lsn oldest_log{};
 
   Tip tip() const { return {history.last_epoch(), history.end}; }
   Tip saved_tip() const { return {history.epoch_at(saved), saved}; }
@@ -42,11 +43,15 @@ struct KnownPast {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KnownPast, name, cluster_id, record, opening,
-                                                fetching, history, saved, shut)
+                                                fetching, history, saved, shut, oldest_log)
 
 // Asks many at once. Leaves out those that do not answer in time, or belong to another cluster.
 std::vector<KnownPast> canvass(const std::vector<Member>& members, const std::string& cluster_id,
                                const replication::Secret& secret);
+
+// Those whose logs are of a turn that the forced promotion has given up, while another has its log.
+// Their epochs may be the higher, since both regions skip some at random.
+Names given_up_by(const Forcing& forcing, const std::vector<KnownPast>& nodes);
 
 Findings findings_of(const std::vector<KnownPast>& known_pasts, std::size_t asked);
 

@@ -22,14 +22,17 @@ TxnId mark_of(const Record& record) {
                                                      : record.id_mark;
 }
 
-// The time that a loss covers at least, if the store has ended no transaction since `forcing`.
+// What a loss covers at least. That is the time since `forcing`, if the store has ended no
+// transaction since, and a longest loss for each promotion that it lacks or may lack.
 std::chrono::milliseconds least_lost(const Forcing& forcing, txn::Store& store) {
   const Epoch ended_in = store.log().history().epoch_at(store.order().published()->position);
-  if (forcing.since == 0 || ended_in >= forcing.epoch) {
-    return {};
-  }
-  return std::chrono::floor<std::chrono::milliseconds>(
+  const auto time = std::chrono::floor<std::chrono::milliseconds>(
       txn::WallTime::clock::now().time_since_epoch() - std::chrono::microseconds(forcing.since));
+  const std::uint64_t with_this = losses_of(store) + 1;
+  const auto lacked = static_cast<std::int64_t>(std::max(forcing.losses, with_this) - with_this);
+  return lacked * txn::kLongestLoss + (forcing.since == 0 || ended_in >= forcing.epoch
+                                           ? 0ms
+                                           : std::clamp(time, 0ms, txn::kLongestLoss - 1ms));
 }
 
 }  // namespace
@@ -110,6 +113,11 @@ void Leading::lead(const Duty& duty) {
                txn::calendar_id(txn::WallTime::clock::now()));
   if (txn::CommitOrder& order = keeper_.store()->order(); order.last_id() < least_id) {
     order.skip_ids_through(least_id);
+  }
+  if (txn::CommitOrder& order = keeper_.store()->order(); record.region.part == Part::kForced) {
+    if (const auto last = txn::skip_to_own_half(order.last_id(), record.region.turn)) {
+      order.skip_ids_through(*last);
+    }
   }
   keeper_.follower().stop_confirming();
   role_state_.update([&]() REQUIRES_ROLE_LOCK { keeper_.set_writable(); });

@@ -13,6 +13,7 @@
 #include "replication/backup.h"
 #include "runtime/restart.h"
 #include "tree/misfit.h"
+#include "txn/commit_order.h"
 #include "txn/kept_snapshots.h"
 #include "txn/slots.h"
 
@@ -26,6 +27,12 @@ bool has_only_borrowers_to_spare(const Door::Replicas& replicas) {
 }
 
 }  // namespace
+
+std::uint64_t losses_of(txn::Store& store) {
+  return std::ranges::count_if(store.order().skipped(), [](const txn::SkippedIds& ids) {
+    return ids.after_loss.has_value();
+  });
+}
 
 StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folder& folder,
                          Memory& memory, ReceiptBook& receipts, Door& door, Peers& peers,
@@ -85,7 +92,8 @@ void StoreKeeper::open() {
           [this](const std::string& request) { return forward(Purpose::kSlot, request); });
       store->kept().set_forwarder(
           [this](const std::string& request) { return forward(Purpose::kSnapshot, request); });
-      follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
+      follower_ =
+          std::make_unique<replication::Follower>(*store, peers_.self().name, &assents_until_);
       was_restored_ || options_.storage.keeping != pages::Keeping::kEverything
           ? probation_.clear()
           : probation_.attach(*store, std::exchange(copied_from_, {}));
@@ -202,6 +210,7 @@ KnownPast StoreKeeper::tell_past() const {
   if (store_) {
     known_past.saved = store_->log().saved();
     known_past.history = store_->log().history();
+    known_past.oldest_log = store_->log().oldest();
   }
   return known_past;
 }
@@ -290,6 +299,7 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
     feed_->set_in_office(!orders.ailing);
     feed_->withhold_confirmations(orders.thought_lapsed);
   }
+  assents_until_ = orders.assents_until;
   // A voter that has heard no primary since it opened its log does not know who needs that.
   const bool may_vote = voters.empty() || contains(voters, peers_.self().name);
   if (!options_.storage.disk->allows(io::DiskUse::kSpares) || feed_ || !may_vote) {
@@ -344,6 +354,7 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   lock.unlock();
   if (store != nullptr) {
     describe_store(*store, status);
+    status.losses = losses_of(*store);
     pages_.describe(*store, status);
   }
   status.mention(peers_.self().borrows, "borrows its pages");

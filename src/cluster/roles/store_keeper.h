@@ -32,6 +32,9 @@
 
 namespace baton::cluster {
 
+// How many its sequences skip for.
+std::uint64_t losses_of(txn::Store& store);
+
 class StoreKeeper {
  public:
   // `on_damage` is called with the role lock, when the folder is marked to be replaced.
@@ -145,6 +148,7 @@ class StoreKeeper {
 
   // The role runner's thread alone writes these, under the role lock.
   std::unique_ptr<txn::Store> store_;
+  std::atomic<Deadline> assents_until_ = kNever;  // As in Orders.
   std::unique_ptr<replication::Follower> follower_;
   std::optional<FreshAsker> fresh_asker_;  // While the store is open.
   std::shared_ptr<replication::Feed> feed_;

@@ -9,6 +9,7 @@
 #include "runtime/thread.h"
 #include "server/backup/lineage.h"
 #include "txn/commit_order.h"
+#include "txn/id_jumps.h"
 #include "txn/store.h"
 #include "types/context.h"
 
@@ -358,11 +359,13 @@ void Archiver::note_recovery() try {
   std::chrono::milliseconds lost{};
   TxnId first_id{};
   for (const txn::SkippedIds& ids : store_.order().skipped()) {
-    lost = ids.after_loss.value_or(lost);
+    lost = ids.after_loss == txn::kLongestLoss ? lost + txn::kLongestLoss
+                                               : ids.after_loss.value_or(lost);
     first_id = successor(ids.last);
   }
   const Fork::Time now = Fork::now();
-  const Fork fork{log_.history().losses.back().epoch, now, now - lost, lost, {}, first_id};
+  const Fork fork{
+      log_.history().losses.back().epoch, now, now - lost % txn::kLongestLoss, lost, {}, first_id};
   vault_.call([cluster = cluster_, fork](const Vault& vault) { vault.add_fork(cluster, fork); });
 } catch (const SqlError& error) {
   spdlog::warn("the archive has no note of the last recovery: {}", error.message);

@@ -42,7 +42,9 @@ std::optional<Lsn> position_to_reach(const std::vector<cluster::NodeStatus>& nod
 // One that has every commit from before this call.
 std::string choose_source(const Config& any_node, const std::string& named) {
   std::vector<cluster::NodeStatus> nodes = query_cluster(any_node, named);
-  const bool is_standby = std::ranges::any_of(nodes, &cluster::NodeStatus::is_standby);
+  // A node that cannot reach etcd may not have heard of a switch.
+  const bool is_standby = std::ranges::any_of(nodes, &cluster::NodeStatus::is_standby) &&
+                          std::ranges::count(nodes, "primary", &cluster::NodeStatus::role) == 0;
   const std::optional<Lsn> wanted =
       position_to_reach(is_standby ? query_partner(any_node) : nodes, named);
   if (const auto node = std::ranges::find(nodes, named, &cluster::NodeStatus::name);

@@ -1,5 +1,7 @@
 // The simulation's stand-in for cluster::PartnerWatch and `baton promote`, and the checks that
 // concern two regions.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -20,9 +22,10 @@ World::World(World& source, std::size_t count, Duration lease)
                     .partner = {source.name},
                     .lease_ms = static_cast<std::uint64_t>(lease / 1ms)});
   for (World* region : {this, &source}) {
-    region->etcd.record.version = baton::version_of(NewForm::kRegions);
+    region->etcd.record.version = baton::version_of(NewForm::kPartnerIds);
+    region->etcd.record.generation = region->id;
     for (Machine& machine : region->machines) {
-      machine.newest_version = baton::version_of(NewForm::kRegions);
+      machine.newest_version = baton::version_of(NewForm::kPartnerIds);
     }
   }
 }
@@ -40,21 +43,75 @@ void World::look_at_partner(Machine& machine) {
     return;
   }
   process.next_look = now + 250ms;
-  const auto hear = [this, &machine, asked = clock(machine),
-                     caller = process.incarnation](const Record& seen) {
-    when_awake(machine, caller, [this, &machine, asked, seen] {
-      // One connection has one question on it at a time, so no answer overtakes another.
-      if (asked > std::exchange(machine.process->last_asked,
-                                std::max(asked, machine.process->last_asked))) {
-        machine.process->protocol.on_sighting(
-            partner->name, seen, bug == Bug::kLeaseFromAnswer ? clock(machine) : asked);
-      }
+  const auto hear = [this, &machine, asked = clock(machine), caller = process.incarnation](
+                        const Partner& cluster, const Record& seen) {
+    when_awake(machine, caller, [this, &machine, asked, cluster, seen] {
+      machine.process->protocol.on_sighting(
+          {cluster, seen, bug == Bug::kLeaseFromAnswer ? clock(machine) : asked});
     });
   };
   transmit(machine.address, partner->etcd_address, [this, &machine, hear] {
     transmit(partner->etcd_address, machine.address,
-             [hear, seen = partner->etcd.record] { hear(seen); });
+             [hear, cluster = partner->identity(), seen = partner->etcd.record] {
+               hear(cluster, seen);
+             });
   });
+}
+
+Partner World::identity() const {
+  return {.name = name, .id = bug == Bug::kKnowPartnerByNameAlone ? name : id};
+}
+
+bool World::assents(const Machine& voter) const {
+  return clock(voter) < voter.process->orders.assents_until || bug == Bug::kVotersNeedNoLease;
+}
+
+// Whether a voter would answer it at this moment.
+bool World::is_confirmed(const Machine& primary) const {
+  return now >= primary.paused_until && std::ranges::any_of(machines, [&](const Machine& voter) {
+           return voter.process && now >= voter.paused_until &&
+                  contains(primary.process->orders.counted, voter.name) &&
+                  voter.process->protocol.record().epoch == primary.process->duty.epoch &&
+                  assents(voter);
+         });
+}
+
+void World::stop_clock(Machine& machine, Duration time) {
+  if (now >= machine.clock_stopped_at + machine.clock_stopped_for) {
+    machine.clock_jumps -=
+        std::chrono::floor<Duration>(machine.clock_stopped_for * machine.clock_rate) - 1us;
+    machine.clock_stopped_at = now;
+    machine.clock_stopped_for = time;
+    machine.paused_until = std::max(machine.paused_until, now + time);
+  }
+}
+
+void World::rebuild() {
+  id = fmt::format("{}-{}", name, ++serial_);
+  for (Machine& machine : machines) {
+    kill(machine);
+    replace_disk(machine, {});
+    machine.backup.clear();
+    machine.receipt.reset();
+  }
+  // Its revision runs on, since the simulation's swaps do not compare generations.
+  etcd = {.record = {.revision = etcd.record.revision + 1,
+                     .primary = "n0",
+                     .voters = {"n0", "n1", "n2"},
+                     .generation = id,
+                     .version = etcd.record.version,
+                     .region = {.part = Part::kStandby,
+                                .partner = {partner->name},
+                                .lease_ms = etcd.record.region.lease_ms}}};
+  for (Machine& machine : machines) {
+    start(machine);
+  }
+}
+
+void World::forget_standby() {
+  if (Machine* leader = primary(); leader != nullptr && leader->process->orders.duty.lead) {
+    leader->process->protocol.forget_partner();
+  }
 }
 
 void World::swap_later(const Record& last, const Record& next, std::optional<Tip> note,
@@ -77,6 +134,10 @@ void World::step_towards_promotion(Duration delay) {
         machine.process->protocol.vouch(own.voters);
       }
     }
+  } else if (own.region.part == Part::kInCharge) {
+    if (const Machine& leader = find(own.primary); leader.process) {
+      leader.process->protocol.call_off_handover();
+    }
   } else if (is_offered(theirs, own)) {
     swap_later(own, taken(own, theirs), theirs.region.handed, delay);
   } else if (is_offered(own, theirs)) {
@@ -90,7 +151,7 @@ void World::step_towards_promotion(Duration delay) {
       }
     }
     try {
-      ready.size() >= 2 ? source->process->protocol.begin_handover(ready) : void();
+      ready.size() >= 2 ? source->process->protocol.begin_handover(ready, own.generation) : void();
     } catch (const SqlError&) {
       return;  // It is busy with another change.
     }
@@ -98,19 +159,30 @@ void World::step_towards_promotion(Duration delay) {
 }
 
 void World::force_promotion() {
-  if (const Record own = etcd.record;
-      own.region.part == Part::kStandby && !partner->etcd.record.region.partner.name.empty()) {
-    Epoch last = std::max(last_used(own), own.region.partners_epoch);
-    for (const Machine& machine : machines) {
-      last = std::max(last, machine.log.empty() ? Epoch{} : machine.log.back());
-    }
-    etcd.record = forced(own, Epoch{raw(last) + kFewestEpochsSkipped +
-                                    random() % (kMostEpochsSkipped - kFewestEpochsSkipped)});
-    ++etcd.record.revision;
-    if (!own.region.is_leased) {
-      stage_->fenced_from = std::max(stage_->fenced_from, etcd.record.region.turn);
-    }
+  const Record own = etcd.record;
+  if (own.region.part == Part::kForced || (own.region.part == Part::kInCharge && has_writer()) ||
+      partner->etcd.record.region.partner.name.empty() || !was_paired(own.region)) {
+    return;
   }
+  Epoch last = std::max(last_used(own), own.region.partners_epoch);
+  for (const Machine& machine : machines) {
+    last = std::max(last, machine.log.empty() ? Epoch{} : machine.log.back());
+  }
+  etcd.record = forced(own,
+                       Epoch{raw(last) + kFewestEpochsSkipped +
+                             random() % (kMostEpochsSkipped - kFewestEpochsSkipped)},
+                       {});
+  ++etcd.record.revision;
+  const Region& region = etcd.record.region;
+  if (!own.region.is_leased || own.region.part == Part::kInCharge) {
+    stage_->fenced_from = std::max(stage_->fenced_from, region.turn);
+  }
+  for (const auto& [turn, losses] : stage_->skips) {
+    require(turn != region.turn && losses != region.forcing.losses &&
+                (turn < region.turn) == (losses < region.forcing.losses),
+            machines.front(), "is forced, and its sequences are not in the order of the turns");
+  }
+  stage_->skips[region.turn] = region.forcing.losses;
 }
 
 void World::reopen() {

@@ -259,6 +259,7 @@ class Storm {
                 .primary = machine.name,
                 .incarnation = machine.last_incarnation,
                 .voters = record.voters,
+                .generation = record.generation,
                 .id_lead = record.id_lead,
                 .version = record.version,
                 .region = record.region};

@@ -54,6 +54,7 @@ Facts World::facts(const Machine& machine) const {
       .lapsed = process.lapsed,
       .id_lead = skipping_ids && process.open() ? static_cast<std::uint64_t>(now / 2s) : 0,
       .zones = zones,
+      .oldest_log_abroad = position(process.replayed),
       .version = version_of(machine.log),
       .newest_version = machine.newest_version};
   for (const auto& [name, stream] : process.streams) {
@@ -201,7 +202,10 @@ void World::lead(Machine& primary) {
     process.sent = primary.log.size();
   }
   advance_saved(primary);
-  std::erase_if(process.streams, [&](const auto& entry) { return now - entry.second.heard > 3s; });
+  std::erase_if(process.streams, [&](const auto& entry) {
+    return now - entry.second.heard > 3s ||
+           (is_abroad(entry.first) && process.protocol.record().region.partner.name.empty());
+  });
   for (const auto& [name, stream] : process.streams) {
     if (chance(0.8)) {
       send_batch(primary, *stream.follower, stream);
@@ -247,8 +251,8 @@ void World::connect(Machine& follower, Machine& primary) {
              (votes && !contains(leader.protocol.record().voters, follower.name))) {
            return;
          }
-         if (is_abroad(caller) && leader.protocol.record().region.partner.name.empty()) {
-           return leader.orders.duty.lead ? leader.protocol.pair_with({partner->name}) : void();
+         if (is_abroad(caller) && !leader.protocol.admit(partner->identity()).empty()) {
+           return;
          }
          const std::size_t from =
              log::shared_prefix(history, history_of(primary.log)) - log::kLogStart;
@@ -319,16 +323,18 @@ void World::acknowledge(Machine& follower, Machine& primary) {
     follower.damaged = false;
   }
   process.readable |= process.saved >= *process.catch_up_to;
-  send(follower, primary,
-       [this, &follower, &primary, session = process.session, durable = follower.durable] {
-         auto& streams = primary.process->streams;
-         if (auto found = streams.find(name_of(follower));
-             found != streams.end() && found->second.session == session) {
-           found->second.durable = std::max(found->second.durable.value_or(0), durable);
-           found->second.heard = now;
-           advance_saved(primary);
-         }
-       });
+  send(
+      follower, primary,
+      [this, &follower, &primary, session = process.session,
+       durable = assents(follower) ? follower.durable : std::min(follower.durable, process.saved)] {
+        auto& streams = primary.process->streams;
+        if (auto found = streams.find(name_of(follower));
+            found != streams.end() && found->second.session == session) {
+          found->second.durable = std::max(found->second.durable.value_or(0), durable);
+          found->second.heard = now;
+          advance_saved(primary);
+        }
+      });
 }
 
 }  // namespace baton::cluster::simulation

@@ -58,6 +58,7 @@ void World::start(Machine& machine) {
   machine.last_incarnation = incarnation;
   machine.process = std::make_unique<Process>(
       Process{incarnation, Protocol(machine.name, incarnation, clock(machine), machine.memory)});
+  machine.process->protocol.set_cluster(identity());
   machine.process->intact =
       has_receipt &&
       (bug == Bug::kBelieveAnyReceipt ||
@@ -148,7 +149,8 @@ std::vector<Machine*> World::all_named(const std::string& name) {
 }
 
 Deadline World::clock(const Machine& machine) const {
-  return Deadline(std::chrono::duration_cast<Duration>((1h + now) * machine.clock_rate)) +
+  const Duration lost = std::min(now - machine.clock_stopped_at, machine.clock_stopped_for);
+  return Deadline(std::chrono::duration_cast<Duration>((1h + now - lost) * machine.clock_rate)) +
          machine.clock_jumps;
 }
 
@@ -198,7 +200,8 @@ void World::step(Machine& machine) {
 bool World::is_writer(const Machine& machine) const {
   const Process* process = machine.process.get();
   return process && process->open() && process->orders.serve &&
-         clock(machine) < process->orders.lease;
+         clock(machine) < process->orders.lease &&
+         (machine.clock_stopped_for == 0s || is_confirmed(machine));
 }
 
 void World::check_reads(Machine& reader) {

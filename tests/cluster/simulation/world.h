@@ -58,7 +58,6 @@ struct Process {
   bool stopping = false;
 
   Duration next_look{};  // At the partner.
-  Deadline last_asked{};
   Duration cpu_measured{};
   std::map<std::string, Duration> late_beacons;  // By voter: when its answer comes.
 
@@ -87,6 +86,8 @@ struct Machine {
   double clock_rate = 1;
   Duration clock_jumps{};
   Duration last_jump{};
+  Duration clock_stopped_at{};  // For the last time, if ever.
+  Duration clock_stopped_for{};
   std::size_t replayed_per_tick = 1000;
   Records log;
   ClusterVersion newest_version = kFirstClusterVersion;  // Of its release.
@@ -126,8 +127,9 @@ struct Stage {
   std::string violation;     // The first broken promise. It stops the run.
   std::multimap<Duration, std::function<void()>> events;
   std::uint64_t serial = 0;
-  std::map<Epoch, ClusterVersion> versions;  // As each epoch's first record has it.
-  std::set<Epoch> losses;                    // Those that forced promotions began.
+  std::map<Epoch, ClusterVersion> versions;      // As each epoch's first record has it.
+  std::set<Epoch> losses;                        // Those that forced promotions began.
+  std::map<std::uint64_t, std::uint64_t> skips;  // The losses of each forced turn.
   std::uint64_t fenced_from = 0;  // A region with a lower turn was forced out with no lease.
 };
 
@@ -147,6 +149,12 @@ class World {
   void force_promotion();
   // As `baton reopen` would.
   void reopen();
+  // As `baton forget --standby` would.
+  void forget_standby();
+  // A standby loses its disks and its etcd, and is founded anew in the same place.
+  void rebuild();
+  // Pauses it, as a hypervisor may.
+  void stop_clock(Machine& machine, Duration time);
   // Both ways, etcd included.
   void cut_off_from_partner();
   // Whether any of its nodes would answer as a primary now.
@@ -179,6 +187,7 @@ class World {
 
   const std::string name = "first";
   const std::string etcd_address = "etcd";
+  std::string id = name;
   World* partner = nullptr;
   std::vector<Machine> machines;
   std::deque<Machine> replaced;
@@ -202,7 +211,9 @@ class World {
     kBelieveAnyReceipt,
     kLetBorrowersVote,
     kHandOverAtSaved,
-    kLeaseFromAnswer
+    kLeaseFromAnswer,
+    kVotersNeedNoLease,
+    kKnowPartnerByNameAlone
   };
   Bug bug = Bug::kNone;
 
@@ -233,6 +244,9 @@ class World {
   // Between regions, in regions.cpp.
   void look_at_partner(Machine& machine);
   void swap_later(const Record& last, const Record& next, std::optional<Tip> note, Duration delay);
+  bool assents(const Machine& voter) const;
+  bool is_confirmed(const Machine& primary) const;
+  Partner identity() const;
   void inherit_saved(const Machine& primary);
   void check_partner(const Machine& writer);
   // What this region's primary calls it.
