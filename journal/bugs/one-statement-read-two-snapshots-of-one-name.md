@@ -6,6 +6,6 @@
 
 **Cause.** Each scan looked the name up when it first gave rows.
 
-**Fix.** A run holds each snapshot that it has imported, by name or token, to its end. Its scans share the import.
+**Fix.** A run holds each snapshot that it has imported, by name or token, to its end. Its scans share the import, and so do the stable functions that it calls.
 
 **Test.** `session/rights_in_the_past.case`.

@@ -34,7 +34,10 @@ class PastScan final : public Operator {
     if (!rows_ || snapshot.as_bytes() != named_) {
       rows_.reset();
       named_ = snapshot.as_bytes();
-      rows_ = state_.functions.host_as<PastHost>().open_past(*state_.plan, node_, imported());
+      auto& host = state_.functions.host_as<PastHost>();
+      rows_ = host.open_past(*state_.plan, node_, hold_past(*state_.past_snapshots, named_, [&] {
+        return host.import_past(named_);
+      }));
     }
     bytes_.reset();
     values_.clear();
@@ -42,22 +45,6 @@ class PastScan final : public Operator {
       values_.push_back(argument->scalar(arena_).copy_to(bytes_));
     }
     rows_->start(values_);
-  }
-
-  // A statement resolves a name once, and holds its snapshot to the end. A token never stands for
-  // another, so one that goes through very many holds only the first.
-  std::shared_ptr<PastSnapshot> imported() {
-    constexpr std::size_t kMostTokensHeld = 1000;
-    PastSnapshots& held = *state_.past_snapshots;
-    if (const auto found = held.find(named_); found != held.end()) {
-      return found->second;
-    }
-    std::shared_ptr<PastSnapshot> snapshot =
-        state_.functions.host_as<PastHost>().import_past(named_);
-    if (held.size() < kMostTokensHeld || !txn::looks_like_token(named_)) {
-      held.emplace(named_, snapshot);
-    }
-    return snapshot;
   }
 
   bool release() override {
@@ -75,6 +62,20 @@ class PastScan final : public Operator {
 };
 
 }  // namespace
+
+// A token never stands for another snapshot, so of very many only the first are held.
+std::shared_ptr<PastSnapshot> hold_past(PastSnapshots& held, std::string_view snapshot,
+                                        absl::FunctionRef<std::shared_ptr<PastSnapshot>()> import) {
+  constexpr std::size_t kMostTokensHeld = 1000;
+  if (const auto found = held.find(std::string(snapshot)); found != held.end()) {
+    return found->second;
+  }
+  std::shared_ptr<PastSnapshot> imported = import();
+  if (held.size() < kMostTokensHeld || !txn::looks_like_token(snapshot)) {
+    held.emplace(std::string(snapshot), imported);
+  }
+  return imported;
+}
 
 OperatorPtr make_step(const plan::PastScan& step, const plan::Node& node, State& state) {
   return std::make_unique<PastScan>(step, node, state);

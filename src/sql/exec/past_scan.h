@@ -1,8 +1,12 @@
 // What a plan::PastScan asks of the session, which is its functions' host.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "sql/exec/batch.h"
@@ -15,6 +19,13 @@ class PastSnapshot {
  public:
   virtual ~PastSnapshot() = default;
 };
+
+// By name or token.
+using PastSnapshots = absl::flat_hash_map<std::string, std::shared_ptr<PastSnapshot>>;
+
+// Imports it unless it is among those, so a name means one snapshot for as long as they are held.
+std::shared_ptr<PastSnapshot> hold_past(PastSnapshots& held, std::string_view snapshot,
+                                        absl::FunctionRef<std::shared_ptr<PastSnapshot>()> import);
 
 // One table in one snapshot, which it holds too.
 class PastRows : public RowSource {

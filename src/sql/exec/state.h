@@ -8,7 +8,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <string>
 #include <utility>
 #include <vector>
 
@@ -18,18 +17,15 @@
 #include "sql/exec/columns.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/lane.h"
+#include "sql/exec/past_scan.h"
 #include "sql/plan/parallel.h"
 #include "sql/plan/stack_limit.h"
 
 namespace baton::sql::exec {
 
 class GroupedAnswers;
-class PastSnapshot;
 class StoredRows;
 class SubqueryRun;
-
-// Those of baton_rows_at(), by name or token.
-using PastSnapshots = absl::flat_hash_map<std::string, std::shared_ptr<PastSnapshot>>;
 
 // For EXPLAIN ANALYZE.
 struct NodeActivity {

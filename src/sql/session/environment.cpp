@@ -356,7 +356,7 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   require_policy_routines(identity, plan.statement.policies, *plan.catalog, role);
   if (const std::optional<PastAccess>& past = block.imported(); past && past->goes_back())
       [[unlikely]] {
-    past->require_privilege(identity.rights());
+    past->require_privilege(identity.rights().acting(past->importer()));
     PastAccess::require_of_successors(plan.statement.needs, *plan.catalog, identity.newest(), role);
   }
   if (used_rights != nullptr) [[unlikely]] {

@@ -49,15 +49,15 @@ PastAccess::PastAccess(txn::Store& store, std::string_view snapshot,
       origin_(txn::origin_of(store.forest(), token_)),
       importer_(importer.role().oid),
       goes_back_(origin_.is_lasting || is_left_over(store, token_, origin_)) {
-  require_privilege(importer.rights());
+  require_privilege(importer);
 }
 
-std::optional<catalog::Oid> PastAccess::require_privilege(const catalog::Rights& newest) const {
+std::optional<catalog::Oid> PastAccess::require_privilege(const catalog::Authority& reader) const {
   if (!origin_.is_lasting) {
     return std::nullopt;
   }
   for (const catalog::Oid role : {origin_.owner, catalog::kReadHistoryRole}) {
-    if (role != catalog::kNoOid && newest.acting(importer_).has_privileges_of(role)) {
+    if (role != catalog::kNoOid && reader.has_privileges_of(role)) {
       return role;
     }
   }

@@ -11,6 +11,7 @@
 #include "sql/session/access/used_rights.h"
 #include "sql/session/environment.h"
 #include "sql/session/queries/past_columns.h"
+#include "sql/session/queries/query_run.h"
 
 namespace baton::sql {
 namespace {
@@ -131,7 +132,8 @@ class PastQuery final : public exec::PastRows {
     const catalog::Rights& rights = env_.identity.rights();
     PastAccess::require_of_successors(execution_->plan().statement.needs, *catalog_,
                                       env_.identity.newest(), rights.acting(reader_));
-    const std::optional<catalog::Oid> role = snapshot_->access().require_privilege(rights);
+    const std::optional<catalog::Oid> role =
+        snapshot_->access().require_privilege(rights.acting(reader_));
     if (role && env_.used_rights != nullptr) {
       env_.used_rights->note_privileges_of(reader_, *role);
     }
@@ -164,7 +166,13 @@ class PastQuery final : public exec::PastRows {
 }  // namespace
 
 std::shared_ptr<exec::PastSnapshot> Environment::import_past(std::string_view snapshot) {
-  return std::make_shared<ImportedPast>(*this, snapshot);
+  const auto import = [&] { return std::make_shared<ImportedPast>(*this, snapshot); };
+  // A stable function is a part of the statement whose view it reads.
+  const auto statement = std::ranges::find_if(
+      query_runs, [&](const QueryRun& run) { return &run.view() == frame().view(); });
+  return statement != query_runs.end()
+             ? exec::hold_past(statement->past_snapshots(), snapshot, import)
+             : import();
 }
 
 std::unique_ptr<exec::PastRows> Environment::open_past(

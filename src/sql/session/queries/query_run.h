@@ -11,6 +11,7 @@
 
 #include "runtime/heap_sizes.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/past_scan.h"
 #include "sql/session/queries/prepared.h"
 #include "txn/view.h"
 
@@ -39,6 +40,10 @@ class QueryRun final : public exec::RowSource,
   exec::Batch next(std::size_t limit) override;
   std::uint64_t rows_changed() const { return execution_->rows_changed(); }
 
+  const txn::View& view() const { return view_; }
+  // For baton_rows_at(), here and in the functions that run in this view.
+  exec::PastSnapshots& past_snapshots() { return past_snapshots_; }
+
   // Ends the run, and gives its view away, or a copy if that is its caller's.
   txn::View take_view();
 
@@ -52,6 +57,7 @@ class QueryRun final : public exec::RowSource,
   catalog::Oid reader_ = catalog::kNoOid;
   std::uint64_t settings_version_ = 0;           // When it last ran.
   std::optional<runtime::heap::Growth> growth_;  // If the execution is a new one.
+  exec::PastSnapshots past_snapshots_;
   std::unique_ptr<exec::Execution> execution_;
 };
 
