@@ -389,11 +389,20 @@ void Log::append_in_memory(std::string_view records) {
   }
 }
 
-// Half of the buffer stays behind replay, for listeners and for a new follower, which starts there.
+// Half of the buffer stays behind replay, for a new listener or follower, which starts there.
 bool Log::await_room(Deadline deadline) {
+  if (!is_in_memory_) {
+    return true;
+  }
   const std::uint64_t end = raw(appended());
-  return !is_in_memory_ || replayed_.wait(end - std::min<std::uint64_t>(end, ring_.capacity() / 2),
-                                          deadline, runtime::Interruptible::kNo);
+  const Lsn kept{end - std::min<std::uint64_t>(end, ring_.capacity() / 2)};
+  if (!replayed_.wait(raw(kept), deadline, runtime::Interruptible::kNo)) {
+    return false;
+  }
+  while (listened_.load() < kept && Clock::now() < deadline) {
+    runtime::sleep_for(std::chrono::microseconds(200), runtime::Interruptible::kNo);
+  }
+  return listened_.load() >= kept;
 }
 
 Lsn Log::oldest_to_offer() const {

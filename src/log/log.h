@@ -157,6 +157,8 @@ class Log {
   // note here. So append_bytes() may wait for replay, unless await_room() has just returned true
   // and the bytes are under a quarter of the buffer. Any other log always has room.
   void note_replayed(Lsn position) { replayed_.advance(raw(position)); }
+  // await_room() also waits for one other reader, while that says where it is. It must keep going.
+  void note_listened(std::optional<Lsn> position) { listened_ = position.value_or(kNoListener); }
   bool await_room(Deadline deadline);
   bool is_in_memory() const { return is_in_memory_; }
 
@@ -296,6 +298,8 @@ class Log {
   std::atomic<Lsn> elsewhere_{};     // The best acknowledgement, or the primary's saved position.
   runtime::CrowdedWatermark saved_;
   runtime::Watermark replayed_;
+  static constexpr Lsn kNoListener{UINT64_MAX};
+  std::atomic<Lsn> listened_ = kNoListener;
 
   // Used only by the follower's thread.
   bool is_all_saved_ = false;  // As in the control file.

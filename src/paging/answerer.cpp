@@ -37,6 +37,9 @@ void Answerer::fetch(const Turn& turn) {
   pages::BufferPool& pool = store_.storage().pool();
   PagesOfLoan for_pool;
   for (const Job& job : turn.jobs) {
+    if (job.is_withdrawn()) {
+      continue;
+    }
     const bool passes = should_pass(job.question);
     for (const PageId page : pages_of(job.question)) {
       if (pool.is_cached(page) || pool.holdings().lacks(page)) {  // A peer would be asked for that.
@@ -93,6 +96,9 @@ std::optional<Answer> Answerer::make_answer(const Job& job) {
     return Answer{job.question.ticket,
                   holdings.is_lost(page) ? Answer::Kind::kDamaged : Answer::Kind::kRefused};
   };
+  if (source_ == Source::kAnywhere && job.is_withdrawn()) {
+    return Answer{job.question.ticket, Answer::Kind::kRefused};
+  }
   if (!covers(holdings.held(), page) || log.numbering().is_stranded() ||
       points_.at(job.question.needed.position) != job.question.needed) {
     return refusal();

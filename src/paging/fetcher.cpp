@@ -37,6 +37,10 @@ constexpr Duration kLongestAbsence = 5s;
 constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
 // A copy whose last report is further behind a question than this is asked last.
 constexpr std::uint64_t kFarBehindBytes = 16 << 20;
+// Of questions that are no longer needed, and that a copy has yet to answer. With the first many it
+// gets no question that another is at work on, and with the second none at all.
+constexpr std::size_t kMootThatStopHedges = 64;
+constexpr std::size_t kMostMoot = 8192;
 constexpr std::size_t kMostRemembered = 4096;
 constexpr int kAsksWithoutCrowd = 16;
 // A message costs both ends about ten times what one more row in it does. So the more questions
@@ -88,13 +92,18 @@ SqlError unavailable(PageId page, bool behind) {
 
 // A loan that has no answer yet. Guarded by the fetcher's mutex.
 struct Fetcher::Job {
+  struct Ask {
+    Peer* peer;
+    std::uint64_t ticket;
+  };
+
   std::shared_ptr<Loan> loan;  // Null once it is answered.
   io::Asker asker;
   Deadline began;
   Deadline last_hope;
   Batch* batch;
   Deadline next_look{};
-  absl::InlinedVector<const Peer*, 4> asked;    // And still to answer.
+  absl::InlinedVector<Ask, 2> asked;            // And still to answer.
   absl::InlinedVector<const Peer*, 2> refused;  // Since the last look.
   absl::InlinedVector<const Peer*, 2> damaged;  // By their last answer.
 };
@@ -121,14 +130,17 @@ struct Fetcher::Peer {
   };
 
   bool can_lend(PageId page) const { return connected && covers(report->held, page); }
+  bool is_reserve() const { return resort != Resort::kUsual; }
 
   std::string name;
   std::uint64_t hash_of_name = 0;
   std::uint64_t process = 0;
-  bool is_reserve = false;
+  Resort resort = Resort::kUsual;
   std::optional<Report> report;
   bool connected = false;
-  std::size_t unsent = 0;  // Among the unanswered.
+  bool is_dropped = false;  // Its line is closing.
+  std::size_t unsent = 0;   // Questions and withdrawals.
+  std::size_t moot = 0;     // Among the unanswered: their jobs have ended.
   Deadline heard = Clock::now();
   Deadline moved = Clock::now();
   Deadline advanced{};  // When its replay last did.
@@ -156,14 +168,14 @@ void Fetcher::set_lenders(const std::vector<Contact>& contacts) {
       return peer && peer->name == contact.name && peer->process == contact.process;
     });
     if (known != old.end()) {
-      peers_.emplace_back(std::move(*known))->is_reserve = contact.is_reserve;
+      peers_.emplace_back(std::move(*known))->resort = contact.resort;
       continue;
     }
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
     peer.name = contact.name;
     peer.hash_of_name = XXH3_64bits(contact.name.data(), contact.name.size());
     peer.process = contact.process;
-    peer.is_reserve = contact.is_reserve;
+    peer.resort = contact.resort;
     for (const auto& earlier : old) {
       if (earlier && earlier->name == contact.name && !earlier->proven) {
         peer.failing_since = earlier->failing_since.value_or(earlier->began);
@@ -173,6 +185,11 @@ void Fetcher::set_lenders(const std::vector<Contact>& contacts) {
       hear(peer, report, answers);
     };
     peer.line.emplace(contact.dial, Line::Callbacks{heard, [this, &peer] { lose_line(peer); }});
+  }
+  for (const auto& peer : old) {
+    if (peer) {
+      peer->is_dropped = true;
+    }
   }
 }
 
@@ -265,7 +282,7 @@ const Fetcher::Peer* Fetcher::usual_copy_of(PageId page) const {
   const Peer* usual = nullptr;
   std::uint64_t highest = 0;
   for (const auto& peer : peers_) {
-    if (peer->can_lend(page) && !peer->is_reserve) {
+    if (peer->can_lend(page) && !peer->is_reserve()) {
       const std::array both{run, peer->hash_of_name};
       if (const std::uint64_t score = XXH3_64bits(both.data(), sizeof both); score >= highest) {
         usual = peer.get();
@@ -276,30 +293,37 @@ const Fetcher::Peer* Fetcher::usual_copy_of(PageId page) const {
   return usual;
 }
 
-Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
+Fetcher::Peer* Fetcher::choose(Job& job, Deadline now) const {
   const Peer* const usual = usual_copy_of(job.loan->page);
   const bool awaits_proven =
       now < job.began + kLongestWaitForProven &&
-      std::ranges::any_of(job.asked, [](const Peer* peer) { return peer->report->caught_up; });
+      std::ranges::any_of(job.asked, [](Job::Ask ask) { return ask.peer->report->caught_up; });
+  const bool is_under_way = std::ranges::any_of(
+      job.asked, [&](Job::Ask ask) { return now < ask.peer->owed_since + kLatestHedge; });
   const bool awaits_others = !job.asked.empty() && now < job.began + kWaitBeforeReserve;
   Peer* best = nullptr;
-  std::tuple<bool, bool, bool, Duration> best_cost;
+  std::tuple<bool, bool, Resort, Duration> best_cost;
   for (const auto& peer : peers_) {
     if (!peer->can_lend(job.loan->page) ||
-        std::ranges::count(job.asked, peer.get()) + std::ranges::count(job.refused, peer.get()) >
+        std::ranges::count(job.asked, peer.get(), &Job::Ask::peer) +
+                std::ranges::count(job.refused, peer.get()) >
             0) {
+      continue;
+    }
+    if (peer->moot >= (is_under_way ? kMootThatStopHedges : kMostMoot)) {
+      job.last_hope = now;
       continue;
     }
     // One that has yet to hear from a primary may be of another history, and then fails the read.
     const bool is_unproven = !peer->report->caught_up;
-    if ((is_unproven && awaits_proven) || (peer->is_reserve && awaits_others)) {
+    if ((is_unproven && awaits_proven) || (peer->is_reserve() && awaits_others)) {
       continue;
     }
     const auto [latency, queued] = peer->services[raw(job.asker)];
     const Duration stuck = peer->unanswered.empty() ? Duration::zero() : now - peer->owed_since;
     const std::tuple cost(is_unproven,
                           peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
-                          peer->is_reserve,
+                          peer->resort,
                           std::max(latency, stuck) * (queued + kQueueThatDoubles) *
                               (peer.get() == usual ? 1 : kFactorForOtherCopies));
     if (best == nullptr || cost < best_cost) {
@@ -318,23 +342,23 @@ bool Fetcher::is_damaged_everywhere(const Job& job) const {
 
 void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
   const auto awake = std::ranges::count_if(
-      job->asked, [&](const Peer* peer) { return now < peer->heard + kLongestQuietOfBusyCopy; });
+      job->asked, [&](Job::Ask ask) { return now < ask.peer->heard + kLongestQuietOfBusyCopy; });
   if (!urgent_ && awake >= 2 && now < job->began + (awake - 1) * kWaitForBusyCopies) {
     return look_again_at(job, now + kLatestHedge);
   }
   Peer* peer = choose(*job, now);
-  if (now >= job->began + kWaitBeforeReserve || (peer != nullptr && peer->is_reserve)) {
+  if (now >= job->began + kWaitBeforeReserve || (peer != nullptr && peer->is_reserve())) {
     needed_reserve_ = now;
   }
   if (peer == nullptr) {
     return look_again_at(job, now + kRetryInterval);
   }
   hedges_ += job->asked.empty() ? 0 : 1;
-  job->asked.push_back(peer);
+  job->asked.push_back({peer, ++tickets_});
   if (peer->unanswered.empty()) {
     peer->owed_since = now;
   }
-  peer->unanswered[++tickets_] = {job, now};
+  peer->unanswered[tickets_] = {job, now};
   const Loan& loan = *job->loan;
   peer->line->ask({tickets_, loan.page, loan.needed, urgent_, loan.saved, loan.wish,
                    loan.more_pages, job->asker});
@@ -369,6 +393,13 @@ std::shared_ptr<Loan> Fetcher::end(Job& job) {
   if (Batch& batch = *job.batch; --batch.unanswered == 0 && batch.timer) {
     timers_.erase(*std::exchange(batch.timer, std::nullopt));
   }
+  for (const auto [peer, ticket] : job.asked) {
+    ++peer->moot;
+    if (!peer->is_dropped) {
+      peer->line->withdraw(ticket);
+      ++peer->unsent;
+    }
+  }
   return std::exchange(job.loan, nullptr);
 }
 
@@ -382,6 +413,10 @@ void Fetcher::look_again(const std::shared_ptr<Batch>& batch, Deadline now) {
 }
 
 void Fetcher::look_again(const std::shared_ptr<Job>& job, Deadline now) {
+  if (job->loan.use_count() == 1) {  // Whoever asked for it has gone.
+    end(*job);
+    return;
+  }
   const bool behind = now - job->began > kLongestLoan;
   const PageId page = job->loan->page;
   const bool is_damaged = is_damaged_everywhere(*job);
@@ -429,8 +464,9 @@ std::shared_ptr<Loan> Fetcher::take_answer(Peer& peer, const Answer& answer, Dea
   service.latency += (now - asked.mapped().at - service.latency) / 16;
   --service.unanswered;
   runtime::note_wait(kLoanOf[raw(job->asker)], now - asked.mapped().at);
-  job->asked.erase(std::ranges::find(job->asked, &peer));
+  job->asked.erase(std::ranges::find(job->asked, &peer, &Job::Ask::peer));
   if (!job->loan) {
+    --peer.moot;
     return nullptr;
   }
   if (answer.kind == Answer::Kind::kPage) {
@@ -489,10 +525,12 @@ void Fetcher::lose_line(Peer& peer) {
   runtime::WakeBatch wakes;
   const std::scoped_lock lock(mutex_);
   peer.connected = false;
+  peer.moot = 0;
   for (const auto& [ticket, asked] : std::exchange(peer.unanswered, {})) {
     --peer.services[raw(asked.job->asker)].unanswered;
-    asked.job->asked.erase(std::ranges::find(asked.job->asked, &peer));
+    asked.job->asked.erase(std::ranges::find(asked.job->asked, &peer, &Job::Ask::peer));
     if (asked.job->loan) {
+      asked.job->last_hope = std::max(asked.job->last_hope, peer.heard);
       dispatch(asked.job, Clock::now());
     }
   }

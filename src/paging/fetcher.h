@@ -2,7 +2,8 @@
 //
 // A question goes to its page's usual copy, unless another should answer much sooner. If it takes a
 // few times longer than that copy usually does, it goes to the next copy as well, and the first
-// answer counts. A loan fails once no copy has been within reach for a few seconds: with XX001 if
+// answer counts. The other question is then withdrawn, and a copy that has many such still to clear
+// is spared more. A loan fails once no copy has been within reach for a few seconds: with XX001 if
 // all that are within reach are damaged, and then at once the next time, so that whoever passes
 // over the page is not held up.
 #pragma once
@@ -29,12 +30,15 @@
 
 namespace baton::paging {
 
+// Any but a usual lender is a reserve. That is asked only for a page that the others cannot give,
+// or have not given for a while, and the last only after the other reserves.
+enum class Resort : std::uint8_t { kUsual, kReserve, kLast };
+
 struct Contact {
   std::string name;
   std::uint64_t process = 0;  // Changes when the node restarts.
   Dial dial;
-  // It is asked only for a page that the others cannot give, or have not given for a while.
-  bool is_reserve = false;
+  Resort resort = Resort::kUsual;
 };
 
 class Fetcher final : public pages::PageSource {
@@ -75,7 +79,7 @@ class Fetcher final : public pages::PageSource {
   void dispatch(const std::shared_ptr<Job>& job, Deadline now);
   bool is_damaged_everywhere(const Job& job) const;
   const Peer* usual_copy_of(PageId page) const;
-  Peer* choose(const Job& job, Deadline now) const;
+  Peer* choose(Job& job, Deadline now) const;
   void look_again_at(const std::shared_ptr<Job>& job, Deadline time);
   std::shared_ptr<pages::Loan> end(Job& job);
   void look_again(const std::shared_ptr<Job>& job, Deadline now);

@@ -81,6 +81,11 @@ void Lender::close() {
   for_others_.close();
 }
 
+Lsn Lender::awaited() {
+  const std::scoped_lock lock(mutex_);
+  return waiting_.empty() ? Lsn{} : waiting_.rbegin()->first;
+}
+
 void Lender::serve(Channel& channel) {
   const auto look_again = [this] {
     for_writers_.look_again();
@@ -125,7 +130,11 @@ void Lender::read_questions(Channel& channel, Sender& sender,
   std::vector<Job> later;
   pages::LogPoints points(store_.log());  // Its own, or all connections would share one lock.
   Urgency urgency("page lender");
-  while (outbox->await_room_for_questions()) {
+  while (!outbox->is_closed()) {
+    if (!outbox->await_room_for_questions(after(kReportInterval))) {
+      sender.send({});  // The borrower's calls for a report are among those left unread.
+      continue;
+    }
     ByteReader in(channel.receive(after(kPatience)));
     if (in.done()) {
       sender.send({});
@@ -133,9 +142,15 @@ void Lender::read_questions(Channel& channel, Sender& sender,
     Answerer answerer(store_, points, Answerer::Source::kMemory);
     for (const Deadline now = Clock::now(); !in.done(); group.clear()) {
       for (std::size_t pages = 0; !in.done() && pages < kPagesInGroup;) {
-        pages += group.emplace_back(Job{outbox, Question::read(in), now}).question.count_pages();
+        if (Question question = Question::read(in); question.is_withdrawal) {
+          outbox->withdraw(question.ticket);
+        } else {
+          pages += group.emplace_back(Job{outbox, std::move(question), now}).question.count_pages();
+        }
       }
-      urgency.set(group.front().question.is_from_primary);
+      if (!group.empty()) {
+        urgency.set(group.front().question.is_from_primary);
+      }
       answerer.prefetch(group);
       const Lsn reached = store_.published();
       for (Job& job : group) {

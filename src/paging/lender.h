@@ -30,6 +30,8 @@ class Lender {
 
   // Serves one borrower until its connection ends.
   void serve(replication::Channel& channel);
+  // The furthest position that a question is waiting for, or zero.
+  Lsn awaited();
   // Ends every serve(), now and later. After this the store is not touched.
   void close();
 

@@ -28,6 +28,12 @@ void Line::ask(const Question& question) {
   is_urgent_.store(question.is_from_primary, std::memory_order_relaxed);
 }
 
+void Line::withdraw(std::uint64_t ticket) {
+  if (protocol_ >= kProtocolWithWithdrawals) {
+    ask({.ticket = ticket, .is_from_primary = is_urgent_, .is_withdrawal = true});
+  }
+}
+
 void Line::flush(Duration pause, runtime::WakeBatch& wakes) {
   pause_.store(pause, std::memory_order_relaxed);
   if (owes_ring_ && owes_ring_.exchange(false)) {

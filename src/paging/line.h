@@ -34,6 +34,8 @@ class Line {
 
   // Call only between `heard` and `broke`. The question may not leave until flush().
   void ask(const Question& question);
+  // The same for a question that is no longer needed, if the lender can be told.
+  void withdraw(std::uint64_t ticket);
   // Lets them leave. After that message, questions gather for `pause`. The line's thread is woken
   // through `wakes`, so that it does not take the core of a caller who still holds a lock.
   void flush(Duration pause, runtime::WakeBatch& wakes);

@@ -5,6 +5,8 @@
 namespace baton::paging {
 namespace {
 
+constexpr std::uint64_t kOriginOfWithdrawal = 127;
+
 void write_point(ByteWriter& out, pages::LogPoint point) {
   out.varint(point.epoch).varint(point.position).fixed(point.nonce);
 }
@@ -17,7 +19,9 @@ pages::LogPoint read_point(ByteReader& in) {
 
 void Question::write(ByteWriter& out, unsigned protocol) const {
   write_point(out.varint(ticket).varint(page), needed);
-  out.varint((protocol >= kProtocolWithAskers ? 2 * raw(asker) : 0) + (is_from_primary ? 1 : 0));
+  const std::uint64_t origin =
+      (protocol >= kProtocolWithAskers ? 2 * raw(asker) : 0) + (is_from_primary ? 1 : 0);
+  out.varint(is_withdrawal ? kOriginOfWithdrawal : origin);
   out.varint(saved).sized(wish).fixed<std::uint8_t>(more_pages.size());
   for (const PageId other : more_pages) {
     out.varint(raw(other) ^ raw(page));
@@ -27,6 +31,7 @@ void Question::write(ByteWriter& out, unsigned protocol) const {
 Question Question::read(ByteReader& in) {
   Question question{in.varint(), in.varint<PageId>(), read_point(in)};
   const std::uint64_t origin = in.varint();
+  question.is_withdrawal = origin == kOriginOfWithdrawal;
   question.is_from_primary = origin % 2 == 1;
   question.saved = in.varint<Lsn>();
   question.wish = in.sized();

@@ -4,6 +4,8 @@
 //   borrower: Question...        any number in a message; none asks only for a report
 //   lender:   Report Answer...
 //
+// Every question gets one answer. A withdrawal gets none, but its question's may then be a refusal.
+//
 // Reading a malformed message throws SqlError (XX001).
 #pragma once
 
@@ -30,6 +32,8 @@ inline constexpr std::size_t kMessageBytes = 256 << 10;
 
 // From this one on, a question names its asker.
 inline constexpr unsigned kProtocolWithAskers = 6;
+// From this one on, it may be withdrawn.
+inline constexpr unsigned kProtocolWithWithdrawals = 7;
 
 struct Question {
   std::uint64_t ticket = 0;
@@ -40,6 +44,7 @@ struct Question {
   std::string wish;  // These two are as in pages::Loan.
   std::vector<PageId> more_pages;
   io::Asker asker = io::Asker::kShortWork;  // Never that with more pages.
+  bool is_withdrawal = false;               // Of the earlier one with this ticket.
 
   // Whether a commit may be waiting for it, so that it goes before all others at the disk.
   bool is_urgent() const { return is_from_primary && asker == io::Asker::kShortWork; }

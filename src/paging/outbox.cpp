@@ -16,12 +16,30 @@ void Outbox::Owed::add(const Question& question) {
   bytes += kBytesOfAnyQuestion + question.wish.size() + question.more_pages.size() * sizeof(PageId);
 }
 
-bool Outbox::await_room_for_questions() {
+bool Outbox::await_room_for_questions(Deadline deadline) {
   std::unique_lock lock(mutex_);
-  drained_.wait(lock, [this]() REQUIRES_LOCK(mutex_) {
+  return drained_.wait_until(lock, deadline, [this]() REQUIRES_LOCK(mutex_) {
     return closed_ || unanswered_.bytes < kMostBytesOfQuestions;
   });
-  return !closed_;
+}
+
+// Some were answered before this came, so the set is emptied now and then.
+void Outbox::withdraw(std::uint64_t ticket) {
+  constexpr std::size_t kMostWithdrawn = 16384;
+  const std::scoped_lock lock(mutex_);
+  if (withdrawn_.size() == kMostWithdrawn) {
+    withdrawn_.clear();
+  }
+  withdrawn_.insert(ticket);
+  any_withdrawn_ = true;
+}
+
+bool Outbox::is_withdrawn(std::uint64_t ticket) {
+  if (!any_withdrawn_) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  return withdrawn_.contains(ticket);
 }
 
 void Outbox::expect(Owed owed) {
@@ -65,6 +83,10 @@ std::optional<std::string> Outbox::take() {
     ready_pages_ -= owed.pages;
     unanswered_.pages -= owed.pages;
     unanswered_.bytes -= owed.bytes;
+  }
+  if (unanswered_.pages == 0 && any_withdrawn_) {
+    withdrawn_ = {};
+    any_withdrawn_ = false;
   }
   const bool has_room_again = ready_bytes_ < kMostBytesOfAnswers && is_full_.exchange(false);
   drained_.notify_one();

@@ -6,6 +6,8 @@
 // unread. Short of that, its questions for cached pages pass those that wait.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <cstddef>
@@ -39,10 +41,13 @@ class Outbox {
   explicit Outbox(std::function<void()> has_room_again)
       : has_room_again_(std::move(has_room_again)) {}
 
-  // Waits while too many questions are unanswered. Returns false once closed.
-  bool await_room_for_questions();
+  // Waits while too many questions are unanswered, and it is open. Returns false at the deadline.
+  bool await_room_for_questions(Deadline deadline);
   // For questions whose answers put() will bring. Never waits.
   void expect(Owed owed);
+  // The borrower no longer needs that answer. This may be forgotten.
+  void withdraw(std::uint64_t ticket);
+  bool is_withdrawn(std::uint64_t ticket);
   // Whether no more answers should be made for now.
   bool is_full() const { return is_full_; }
   // Never waits.
@@ -67,7 +72,8 @@ class Outbox {
   bool is_worth_sending() const REQUIRES_LOCK(mutex_);
 
   const std::function<void()> has_room_again_;
-  std::atomic<bool> is_full_ = false;  // These two change under the mutex.
+  std::atomic<bool> is_full_ = false;  // These three change under the mutex.
+  std::atomic<bool> any_withdrawn_ = false;
   std::atomic<bool> closed_ = false;
 
   ThreadMutex mutex_;
@@ -77,6 +83,7 @@ class Outbox {
   std::size_t ready_pages_ GUARDED_BY_LOCK(mutex_) = 0;
   std::size_t ready_bytes_ GUARDED_BY_LOCK(mutex_) = 0;
   Owed unanswered_ GUARDED_BY_LOCK(mutex_);  // Those that are ready too.
+  absl::flat_hash_set<std::uint64_t> withdrawn_ GUARDED_BY_LOCK(mutex_);
   log::Mark last_proof_ GUARDED_BY_LOCK(mutex_);
 };
 

@@ -178,21 +178,42 @@ class Copier {
 
 }  // namespace
 
+unsigned Impatience::factor(bool commits_suffer, Deadline now) {
+  using namespace std::chrono_literals;
+  constexpr Duration kRound = 20s;
+  constexpr Duration kTrial = 2s;
+  constexpr Duration kRecovery = 1s;
+  constexpr unsigned kMostFactor = 16;
+  suffered_ = commits_suffer ? now : suffered_;
+  if (now >= suffered_ + kRecovery) {
+    factor_ = 1;
+    round_began_ = now;
+  } else if (now >= round_began_ + kRound) {
+    factor_ = std::min(2 * factor_, kMostFactor);
+    round_began_ = now;
+  }
+  return now < round_began_ + kTrial ? 1 : factor_;
+}
+
 RebuildingPace::RebuildingPace(std::function<bool()> lenders_strain_commits)
     : lenders_strain_commits_(std::move(lenders_strain_commits)),
       pace_(kLeastPagesRebuiltInSecond, 2 * kLeastPagesRebuiltInSecond, Clock::now(),
             io::RepairPace::Climb::kGentle) {}
 
 std::size_t RebuildingPace::window() const {
-  return std::clamp(static_cast<std::size_t>(pace_.rate() * kSecondsInFlight), kFewestPagesInFlight,
-                    kMostPagesInFlight);
+  return std::clamp(static_cast<std::size_t>(factor_ * pace_.rate() * kSecondsInFlight),
+                    kFewestPagesInFlight, kMostPagesInFlight);
 }
 
 void RebuildingPace::await_turn(std::size_t pages) {
   const Deadline now = Clock::now();
   const bool commits_suffer =
       io::DiskBudget::of_this_node().strains_commits(now) || lenders_strain_commits_();
-  std::this_thread::sleep_until(pace_.next_turn(pages, commits_suffer, now));
+  factor_ = impatience_.factor(commits_suffer, now);
+  uncounted_pages_ += pages;
+  const std::size_t units = uncounted_pages_ / factor_;
+  uncounted_pages_ %= factor_;
+  std::this_thread::sleep_until(pace_.next_turn(units, commits_suffer, now));
 }
 
 void copy_shards(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace,

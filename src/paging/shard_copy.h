@@ -12,6 +12,20 @@
 
 namespace baton::paging {
 
+// How much faster than its pace a rebuilding goes, once giving way has long done commits no good.
+// It drops back for a moment now and then, to see whether that is still so. It reads no clock.
+class Impatience {
+ public:
+  explicit Impatience(Deadline now) : round_began_(now), suffered_(now) {}
+
+  unsigned factor(bool commits_suffer, Deadline now);
+
+ private:
+  Deadline round_began_;
+  Deadline suffered_;  // When they last did.
+  unsigned factor_ = 1;
+};
+
 // One rebuilding's pace, which outlasts a call. Not thread-safe.
 class RebuildingPace {
  public:
@@ -26,6 +40,9 @@ class RebuildingPace {
  private:
   const std::function<bool()> lenders_strain_commits_;
   io::RepairPace pace_;
+  Impatience impatience_{Clock::now()};
+  unsigned factor_ = 1;
+  std::size_t uncounted_pages_ = 0;  // The pace counts one for each `factor_`.
 };
 
 // Returns once the shards are held, or with none of them kept if `give_up` says so. A tree's page

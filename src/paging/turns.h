@@ -24,6 +24,8 @@ struct Job {
   std::shared_ptr<Outbox> outbox;
   Question question;
   Deadline waits_since;  // For replay, and then for its turn.
+
+  bool is_withdrawn() const { return outbox->is_withdrawn(question.ticket); }
 };
 
 // One borrower's questions of one asker, which are read together: a lookup, or about a run of

@@ -74,12 +74,17 @@ bool RelayTree::hear(const Standing& standing, Deadline now) {
   if (standing.echo != Duration::zero()) {
     note_round_trip(node, now.time_since_epoch() - standing.echo, now);
   }
-  if (!standing.ready) {
+  if (standing.ready) {
+    node.healthy_until = now + kStaleLimit;
+    node.lagged_as_root = false;
+  }
+  if (!is_root(node, now)) {
     return true;
   }
-  node.healthy_until = now + kStaleLimit;
-  if (const Roots roots = is_root(node, now) ? count_roots(node.peer, now) : Roots{};
-      roots.healthy > roots.wanted) {
+  const bool lags = now >= node.healthy_until;
+  node.lagged_as_root |= lags;
+  if (const Roots roots = count_roots(node.peer, now);
+      lags ? roots.all > 2 * roots.wanted : standing.ready && roots.healthy > roots.wanted) {
     node.present_until = {};
     return false;
   }
@@ -179,14 +184,22 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
   }
   const bool primary_keeps_it = *from >= primary.oldest;
   const Roots roots = count_roots(node.peer, now);
-  if (primary_keeps_it && roots.healthy < roots.wanted && roots.all < 2 * roots.wanted) {
+  if (primary_keeps_it && roots.healthy < roots.wanted &&
+      roots.all < 2 * roots.wanted + (node.lagged_as_root ? 0 : 1)) {
     return Choice{};
   }
   const bool stranded = node.failed_parents.size() >= kMostFailures;
   if (primary_keeps_it && primary_has_room && stranded) {
     return Choice{.guest = true};
   }
-  if (Node* parent = best_parent(node, *from, now)) {
+  Node* const parent = best_parent(node, *from, now);
+  // A borrower would soon be too far behind for any other borrower to feed it.
+  if (Node* host = node.peer.borrows && (parent == nullptr || path_to(*parent, now).value().lags)
+                       ? choose_host(node, *from, now)
+                       : nullptr) {
+    return Choice{.parent = host, .guest = true};
+  }
+  if (parent != nullptr) {
     if (parent->host != node.host && neighbour_is_arriving(node, now)) {
       return std::nullopt;
     }
@@ -194,9 +207,6 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
     // its zone's vote.
     const bool is_abroad = !node.peer.zone.empty() && parent->peer.zone != node.peer.zone;
     return Choice{.parent = parent, .guest = is_abroad && node.peer.may_vote};
-  }
-  if (Node* host = node.peer.borrows ? choose_host(node, *from, now) : nullptr) {
-    return Choice{.parent = host, .guest = true};
   }
   // Either no relay has its log, or none has room yet. It need not wait if the primary has room.
   if (primary_keeps_it && primary_has_room) {

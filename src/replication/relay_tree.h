@@ -21,7 +21,8 @@ namespace baton::replication {
 
 // The primary feeds its voters and this many roots, which are also the candidates for a dead
 // voter's place. So replicas that cannot vote get root places of their own. While roots lag, there
-// may be up to twice as many. With several zones each has one root, so the log enters it once.
+// may be up to twice as many, and one that has not lagged there takes the place of one that does.
+// With several zones each has one root, so the log enters it once.
 inline constexpr std::size_t kRoots = 2;
 inline constexpr std::size_t kFanOut = 8;
 // The primary keeps pace with its page servers, so the busiest machine on the way to one sets the
@@ -93,6 +94,7 @@ class RelayTree {
     std::optional<Standing> standing;  // Since it was placed.
     // A child has left it since it last reported, so it may be dead.
     bool doubted = false;
+    bool lagged_as_root = false;  // And has not been ready since.
     std::size_t guests_sent = 0;  // Since it last reported.
     std::deque<const Node*> failed_parents;
     Duration best_round_trip = std::chrono::hours(1);

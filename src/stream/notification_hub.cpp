@@ -41,7 +41,9 @@ NotificationHub::Listener::Listener(NotificationHub& hub) : hub_(hub) {
   if (!hub.thread_.joinable()) {
     hub.thread_ = std::jthread([&hub](const std::stop_token& stop) { hub.run(stop); });
   }
-  hub.start_ = hub.start_.value_or(hub.store_.published());
+  if (!hub.start_) {
+    hub.start_at(hub.store_.published());
+  }
   hub.listeners_.insert(this);
   hub.changed_.notify_all();
 }
@@ -140,15 +142,22 @@ void NotificationHub::run(const std::stop_token& stop) {
     } catch (const SqlError& error) {
       lock.lock();
       std::ranges::for_each(listeners_, [&](Listener* each) { end(*each, error); });
-      start_.reset();
+      start_at(std::nullopt);
     }
   }
+  store_.log().note_listened(std::nullopt);
+}
+
+// A log in memory would otherwise overrun this reader while replay catches up.
+void NotificationHub::start_at(std::optional<Lsn> position) {
+  start_ = position;
+  store_.log().note_listened(position);
 }
 
 bool NotificationHub::has_listeners() {
   const std::scoped_lock lock(mutex_);
   if (listeners_.empty()) {
-    start_.reset();
+    start_at(std::nullopt);
   }
   return start_.has_value();
 }
@@ -159,6 +168,7 @@ void NotificationHub::follow(Lsn start, const std::stop_token& stop) {
   log::Reader reader(store_.log(), start);
   for (Lsn position = start; !stop.stop_requested() && has_listeners();) {
     delivered_.advance(raw(position));
+    store_.log().note_listened(position);
     if (!store_.wait_published(position + 1, after(kBetweenLooks))) {
       continue;
     }

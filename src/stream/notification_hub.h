@@ -74,6 +74,7 @@ class NotificationHub {
   void run(const std::stop_token& stop);
   void follow(Lsn start, const std::stop_token& stop);
   bool has_listeners();
+  void start_at(std::optional<Lsn> position) REQUIRES_LOCK(mutex_);
   void deliver(std::string_view packed, Lsn commit);
   void end(Listener& listener, const SqlError& cause);
   void clear_queue(Listener& listener);

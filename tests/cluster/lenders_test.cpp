@@ -26,7 +26,7 @@ class ChoiceOfLenders : public testing::Test {
   }
   Names chosen(std::vector<Member> Lenders::* kind, const Member& self = {.name = "self"}) const {
     Names names;
-    const Lenders lenders = choose_lenders(self, members_, "b", {"a", "b", "c"});
+    const Lenders lenders = choose_lenders(self, members_, "b", {"a", "b", "c"}, absent_);
     for (const Member& each : lenders.*kind) {
       names.push_back(each.name);
     }
@@ -34,6 +34,7 @@ class ChoiceOfLenders : public testing::Test {
   }
 
   std::map<std::string, Member> members_;
+  Names absent_;
 };
 
 TEST_F(ChoiceOfLenders, SparesThePrimaryAndWithEnoughOthersTheVotersToo) {
@@ -43,6 +44,17 @@ TEST_F(ChoiceOfLenders, SparesThePrimaryAndWithEnoughOthersTheVotersToo) {
   add_spares(3, "x");
   EXPECT_THAT(chosen(&Lenders::usual), UnorderedElementsAre("x0", "x1", "x2"));
   EXPECT_THAT(chosen(&Lenders::reserve), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(ChoiceOfLenders, SparesThatAreDownRelieveNobodyAndTakeNoPlace) {
+  add_spares(3, "x");
+  absent_ = {"x0", "x1", "x2"};
+  EXPECT_THAT(chosen(&Lenders::usual), UnorderedElementsAre("a", "c", "x0", "x1", "x2"));
+  EXPECT_THAT(chosen(&Lenders::reserve), ElementsAre("b"));
+  add_spares(20, "x");
+  absent_.clear();
+  absent_ = chosen(&Lenders::usual);
+  EXPECT_THAT(chosen(&Lenders::usual), testing::SizeIs(2 * absent_.size()));
 }
 
 TEST_F(ChoiceOfLenders, SpreadsBorrowersOverTheCopiesInTheirZone) {

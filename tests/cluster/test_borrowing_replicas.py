@@ -161,6 +161,23 @@ def test_it_refuses_what_needs_the_log_and_passes_on_notifications(start_cluster
     assert baton(*take).returncode == 0
 
 
+def test_a_listener_keeps_its_session_while_the_replica_catches_up(start_cluster):
+    cluster, node = start(start_cluster)
+    pid = cluster.status()[node]["pid"]
+    with cluster.connect(node) as session:
+        session.execute("LISTEN news")
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), {max(os.sched_getaffinity(0))})
+                if (thread / "comm").read_text() == "notifications\n":
+                    os.setpriority(os.PRIO_PROCESS, int(thread.name), 10)
+        with paused(pid):
+            cluster.psql("SELECT count(pg_logical_emit_message(true, 'filler', repeat('x', 100))) "
+                         "FROM generate_series(1, 300000)", node=0)
+            cluster.psql("NOTIFY news, 'after'", node=0)
+        assert next(session.notifies()).payload == "after"
+
+
 def test_it_can_become_a_full_copy_but_takes_no_full_copys_folder(start_cluster):
     cluster, node = start(start_cluster)
     settings = cluster.folder / f"node{node}.toml"

@@ -1,6 +1,7 @@
 """Clusters whose pages are on page servers, with caches far smaller than the data."""
 
 import collections
+import itertools
 import os
 import random
 import re
@@ -121,6 +122,24 @@ def test_a_paused_server_is_read_around_and_a_new_replica_copies_no_pages(cluste
     assert cluster.rows(DIGEST, added) == right
     with pytest.raises(psycopg.OperationalError, match="page server"):
         cluster.connect(3)
+
+
+def test_a_server_leaves_a_paused_relay_as_soon_as_its_pages_are_wanted(cluster):
+    def leaves():
+        status = cluster.status()
+        rows = ", ".join(map(str, random.sample(range(1, ACCOUNTS), 40)))
+        for child, relay in itertools.permutations(SERVERS, 2):
+            if status[child]["upstream"] == status[relay]["name"]:
+                with (cluster.connect(0) as writer, cluster.connect(1) as reader,
+                      paused(status[relay]["pid"])):
+                    reader.execute("SET baton.fresh_reads = on")
+                    reader.execute("SET baton.fresh_reads_timeout = '1min'")
+                    writer.execute(f"UPDATE accounts SET balance = 1 WHERE id IN ({rows})")
+                    reader.execute(f"SELECT sum(balance) FROM accounts WHERE id IN ({rows})")
+                log = (cluster.folder / f"node{child}.log").read_text()
+                return f"leaving {status[relay]['name']}, since pages are wanted" in log
+        return False
+    wait_until(leaves, "it does not wait for the line to time out")
 
 
 def test_a_replica_with_a_full_cache_borrows_only_rows_and_columns(cluster):

@@ -72,6 +72,17 @@ TEST_F(LogInMemory, LetsGoOfNothingThatReplayNeeds) {
   }
 }
 
+TEST_F(LogInMemory, LetsGoOfNothingThatAListenerHasYetToRead) {
+  const Lsn start = log_.appended();
+  log_.note_listened(start);
+  for (int records = 0; records < 500 && log_.await_room(Clock::now()); ++records) {
+    log_.note_replayed(add());
+  }
+  EXPECT_LE(log_.oldest(), start);
+  log_.note_listened(std::nullopt);
+  EXPECT_TRUE(log_.await_room(Clock::now()));
+}
+
 TEST_F(LogInMemory, TakesNoLogThatMayBeUnsaved) {
   append_saved(primary_, "one");
   EXPECT_THAT([&] { replicate(primary_, log_); }, throws_state(sqlstate::kDataCorrupted));

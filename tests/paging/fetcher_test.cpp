@@ -31,6 +31,7 @@ class FakeLender {
             }};
   }
   int questions() const { return questions_; }
+  int withdrawals() const { return withdrawals_; }
 
  private:
   FakeLender(std::string name, std::optional<Answer::Kind> kind, pages::ShardSet held,
@@ -46,8 +47,10 @@ class FakeLender {
       ByteReader in(channel.receive(kNever));
       ByteWriter out(channel.draft());
       Report{.held = held_}.write(out);
-      for (; !in.done(); ++questions_) {
-        if (const Question question = Question::read(in); kind_) {
+      while (!in.done()) {
+        const Question question = Question::read(in);
+        ++(question.is_withdrawal ? withdrawals_ : questions_);
+        if (kind_ && !question.is_withdrawal) {
           Answer{.ticket = question.ticket, .kind = *kind_, .packed = name_}.write(out);
         }
       }
@@ -60,8 +63,18 @@ class FakeLender {
   const pages::ShardSet held_;
   const std::uint16_t port_;
   std::atomic<int> questions_ = 0;
+  std::atomic<int> withdrawals_ = 0;
   replication::Acceptor acceptor_;
 };
+
+bool comes_true(const std::function<bool()>& condition) {
+  for (const Deadline end = after(30s); Clock::now() < end; std::this_thread::sleep_for(1ms)) {
+    if (condition()) {
+      return true;
+    }
+  }
+  return false;
+}
 
 class Fetching : public testing::Test {
  protected:
@@ -104,6 +117,29 @@ TEST_F(Fetching, ACopyThatDoesNotAnswerIsHedgedAndThenAvoided) {
   EXPECT_LT(slow.questions(), 100);
 }
 
+TEST_F(Fetching, AQuestionIsWithdrawnOnceAnotherCopyHasAnswered) {
+  const FakeLender slow("slow", std::nullopt);
+  const FakeLender quick("quick", Answer::Kind::kPage);
+  connect({slow.contact()});
+  const std::jthread reader([&] { EXPECT_EQ(fetch(PageId{0}), "quick"); });
+  EXPECT_TRUE(comes_true([&] { return slow.questions() == 1; }));
+  connect({slow.contact(), quick.contact()});
+  EXPECT_TRUE(comes_true([&] { return slow.withdrawals() == 1; }));
+}
+
+TEST_F(Fetching, ACopyThatClearsNothingGetsNoEndlessQueue) {
+  const FakeLender hung("hung", std::nullopt);
+  connect({hung.contact()});
+  for (int round = 0; round < 20; ++round) {
+    std::vector<std::shared_ptr<pages::Loan>> loans(1000);
+    std::ranges::generate(loans, [] { return std::make_shared<pages::Loan>(); });
+    fetcher_.ask(std::exchange(loans, {}));
+    ASSERT_TRUE(comes_true([&] { return fetcher_.is_idle(); }));
+  }
+  EXPECT_TRUE(comes_true([&] { return hung.withdrawals() == hung.questions(); }));
+  EXPECT_LT(hung.questions(), 10000);
+}
+
 TEST_F(Fetching, OnlyHoldersAreAskedAndARefusalGoesOnToTheNext) {
   const FakeLender other("other", Answer::Kind::kPage, pages::only(1));
   const FakeLender damaged("damaged", Answer::Kind::kRefused);
@@ -119,7 +155,7 @@ TEST_F(Fetching, AReserveIsAskedOnlyForWhatTheOthersDoNotGive) {
   const FakeLender usual("usual", Answer::Kind::kPage, pages::only(0));
   const FakeLender reserve("reserve", Answer::Kind::kPage);
   Contact last = reserve.contact();
-  last.is_reserve = true;
+  last.resort = Resort::kReserve;
   connect({last, silent.contact(), usual.contact()});
   for (std::uint64_t run = 0; run < 5000; ++run) {
     if (const PageId page{run * pages::kPagesInRun}; pages::shard_of(page) == 0) {
@@ -135,12 +171,25 @@ TEST_F(Fetching, AReserveIsAskedOnlyForWhatTheOthersDoNotGive) {
   EXPECT_GE(fetcher_.last_need_of_reserve(), asked + 500ms);
 }
 
+TEST_F(Fetching, TheLastResortIsNotAskedForWhatAnotherReserveGives) {
+  const FakeLender primary("primary", Answer::Kind::kPage);
+  const FakeLender voter("voter", Answer::Kind::kPage);
+  std::vector contacts{primary.contact(), voter.contact()};
+  contacts[0].resort = Resort::kLast;
+  contacts[1].resort = Resort::kReserve;
+  connect(contacts);
+  for (int page = 0; page < 100; ++page) {
+    const Deadline asked = Clock::now();
+    EXPECT_TRUE(fetch(PageId(page)) == "voter" || Clock::now() >= asked + 500ms);
+  }
+}
+
 TEST_F(Fetching, TwoBusyCopiesAreAwaitedBeforeOthersAreTroubled) {
   const std::array<FakeLender, 3> busy{
       {{"first", std::nullopt}, {"second", std::nullopt}, {"third", std::nullopt}}};
   const FakeLender reserve("reserve", Answer::Kind::kPage);
   Contact last = reserve.contact();
-  last.is_reserve = true;
+  last.resort = Resort::kReserve;
   const Deadline began = Clock::now();
   connect({busy[0].contact(), busy[1].contact(), busy[2].contact(), last});
   std::jthread reader([&] { EXPECT_EQ(fetch(PageId{0}), "reserve"); });

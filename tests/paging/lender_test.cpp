@@ -132,6 +132,40 @@ TEST_F(Lending, ACachedPageIsLentWhileThousandsWaitForTheDisk) {
   }
 }
 
+TEST_F(Lending, AWithdrawnQuestionIsNotTakenToTheDisk) {
+  fill(3000, 3010, 500);
+  const PageId cached = absent_.back();
+  replica().storage().pool().read(cached);
+  ask(1, absent_.front(), io::Asker::kShortWork);
+  ByteWriter out(channel_->draft());
+  Question{.ticket = 1, .is_withdrawal = true}.write(out, channel_->protocol());
+  Question{.ticket = 2,
+           .page = cached,
+           .needed = pages::point_at(replica().log(), replica().published())}
+      .write(out, channel_->protocol());
+  channel_->send_draft(after(20s));
+  for (int answers = 0; answers < 2;) {
+    ByteReader in(channel_->receive(after(20s)));
+    for (Report::read(in); !in.done(); ++answers) {
+      const Answer answer = Answer::read(in);
+      EXPECT_EQ(answer.kind == Answer::Kind::kPage, answer.ticket == 2);
+      ship_log();
+    }
+  }
+}
+
+TEST_F(Lending, ItStillReportsWhileItLeavesQuestionsUnread) {
+  constexpr std::size_t kWishBytes = 100 << 10;
+  disk_.set_hung(true);
+  for (std::uint64_t ticket = 0; ticket * kWishBytes < Outbox::kMostBytesOfQuestions; ++ticket) {
+    ask(ticket, absent_.front(), io::Asker::kShortWork,
+        pages::wish_for_part(std::string(kWishBytes, 'k')));
+  }
+  ByteReader in(channel_->receive(after(20s)));
+  Report::read(in);
+  EXPECT_TRUE(in.done());
+}
+
 TEST_F(Lending, AQuestionThatIsAheadOfReplayIsAnsweredOnceThatHasCaughtUp) {
   fill(3000, 3010, 500);
   ask(1, absent_.front(), io::Asker::kShortWork);

@@ -10,9 +10,10 @@ namespace {
 TEST(Outbox, TooManyUnansweredQuestionsStopTheNextUntilAnswersLeave) {
   Outbox outbox([] {});
   const Outbox::Owed owed{.pages = 1, .bytes = Outbox::kMostBytesOfQuestions};
-  ASSERT_TRUE(outbox.await_room_for_questions());
+  ASSERT_TRUE(outbox.await_room_for_questions(kNever));
   outbox.expect(owed);
-  auto next = std::async(std::launch::async, [&] { return outbox.await_room_for_questions(); });
+  auto next =
+      std::async(std::launch::async, [&] { return outbox.await_room_for_questions(kNever); });
   outbox.put("answer", owed);
   EXPECT_EQ(next.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
   EXPECT_EQ(outbox.take(), "answer");
@@ -27,7 +28,7 @@ TEST(Outbox, IsFullWhileItsAnswersAreNotTakenAndSaysWhenThatEnds) {
   EXPECT_FALSE(outbox.is_full());
   outbox.put(std::string(Outbox::kMostBytesOfAnswers / 2, 'b'), {.pages = 1});
   EXPECT_TRUE(outbox.is_full());
-  EXPECT_TRUE(outbox.await_room_for_questions());
+  EXPECT_TRUE(outbox.await_room_for_questions(kNever));
   outbox.take();
   EXPECT_FALSE(outbox.is_full());
   outbox.take();

@@ -80,6 +80,25 @@ TEST_F(ShardCopy, TakesEveryPageThatADamagedMapMayName) {
   EXPECT_EQ(Client(replica(), tree_).rows(), Client(primary(), tree_).rows());
 }
 
+TEST(Impatience, GrowsOnlyWhileGivingWayDoesNotHelp) {
+  using namespace std::chrono_literals;
+  Deadline now{};
+  paging::Impatience impatience(now);
+  unsigned factor = 1;
+  const auto mean_over = [&](Duration time, const auto& commits_suffer) {
+    double sum = 0;
+    for (const Deadline end = now + time; now < end; now += 100ms) {
+      sum += factor = impatience.factor(commits_suffer(), now);
+    }
+    return sum / static_cast<double>(time / 100ms);
+  };
+  EXPECT_EQ(mean_over(15s, [] { return true; }), 1);
+  mean_over(2min, [] { return true; });
+  EXPECT_GT(mean_over(2min, [] { return true; }), 12);
+  mean_over(25s, [&] { return factor > 1; });
+  EXPECT_EQ(mean_over(2min, [&] { return factor > 1; }), 1);
+}
+
 // A checkpoint waits for the latch of a changed page, as it would for a slow disk.
 class SlowlyStoredCopy : public ShardCopy {
  protected:

@@ -264,6 +264,42 @@ TEST_F(Placing, RootsThatLagAreGoneAroundUntilTheyRecover) {
   EXPECT_TRUE(report(child));
 }
 
+TEST_F(PlacingBorrowers, RootsThatAllLagHoldNoOtherBack) {
+  const auto report_all = [this] {
+    std::vector<std::string> sent_away;
+    for (const auto& [name, replica] : replicas) {
+      if (!report(replica)) {
+        sent_away.push_back(name);
+      }
+    }
+    return sent_away;
+  };
+  for (const char* name : {"slow1", "slow2", "slow3", "slow4"}) {
+    Replica& slow = add_borrower(name);
+    slow.ready = false;
+    ASSERT_TRUE(ask(slow));
+    ASSERT_EQ(slow.place->relay.name, "");
+    for (int second = 0; second < 4; ++second) {
+      now += 1s;
+      ASSERT_TRUE(report_all().empty());
+    }
+  }
+  Replica& quick = add_borrower("quick");
+  ASSERT_TRUE(ask(quick));
+  EXPECT_EQ(quick.place->relay.name, "");
+  ASSERT_EQ(report_all(), std::vector<std::string>{"slow1"});
+  ASSERT_TRUE(ask(replicas["slow1"]));
+  EXPECT_EQ(replicas["slow1"].place->relay.name, "quick");
+
+  // Only a lagging parent has the log that it needs, but so has a voter.
+  tree.set_voters({"voter"});
+  join("voter");
+  replicas["slow2"].oldest = kOld;
+  report(replicas["slow2"]);
+  ASSERT_TRUE(ask(replicas["slow1"], kOld));
+  EXPECT_EQ(replicas["slow1"].place->relay.name, "voter");
+}
+
 TEST_F(Placing, VotersFollowThePrimaryAndHaveNoChildren) {
   tree.set_voters({"voter1", "voter2"});
   join("voter1");

@@ -8,6 +8,7 @@
 #include "cluster/protocol/region.h"
 #include "cluster/recovery/making_way.h"
 #include "cluster/recovery/rescue.h"
+#include "cluster/roles/relay_watch.h"
 #include "replication/copying.h"
 #include "txn/pins.h"
 #include "txn/records.h"
@@ -413,6 +414,15 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
   role_state_.update([&]() REQUIRES_ROLE_LOCK { awaits_spare_ = false; });
   replication::Relay& relay = keeper_.relay();
   spdlog::info("following {} in epoch {}", from, raw(role_state_.duty.log_epoch()));
+  std::optional<RelayWatch> watch;
+  if (peers_.self().page_server && !place.relay.name.empty()) {
+    watch.emplace(
+        keeper_.store()->log(), [this] { return pages_.log_for_questions(); },
+        [&] {
+          spdlog::info("leaving {}, since pages are wanted and it sends no log", from);
+          channel.shutdown();
+        });
+  }
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
     keeper_.forget_rescue();
     role_state_.update([&]() REQUIRES_ROLE_LOCK {

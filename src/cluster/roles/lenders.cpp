@@ -21,7 +21,7 @@ constexpr Duration kWaitForFirstAdvice = std::chrono::milliseconds(500);
 }  // namespace
 
 Lenders choose_lenders(const Member& self, const std::map<std::string, Member>& members,
-                       const std::string& primary, const Names& voters) {
+                       const std::string& primary, const Names& voters, const Names& absent) {
   Lenders lenders;
   for (const auto& [name, member] : members) {
     if (!member.borrows && !contains(voters, name)) {
@@ -33,8 +33,13 @@ Lenders choose_lenders(const Member& self, const std::map<std::string, Member>& 
     return std::pair(each.zone != self.zone,
                      XXH3_64bits_withSeed(each.name.data(), each.name.size(), seed));
   });
-  lenders.usual.resize(std::min(lenders.usual.size(), kMostSpareLenders));
-  const bool spares_voters = lenders.usual.size() >= kSparesThatRelieveVoters;
+  std::size_t taken = 0;
+  std::size_t present = 0;
+  for (; taken < lenders.usual.size() && present < kMostSpareLenders; ++taken) {
+    present += contains(absent, lenders.usual[taken].name) ? 0 : 1;
+  }
+  lenders.usual.resize(taken);
+  const bool spares_voters = present >= kSparesThatRelieveVoters;
   for (const std::string& name : voters) {
     if (const auto voter = members.find(name); voter != members.end()) {
       (spares_voters || name == primary ? lenders.reserve : lenders.usual).push_back(voter->second);

@@ -12,13 +12,14 @@ namespace baton::cluster {
 
 struct Lenders {
   std::vector<Member> usual;
-  std::vector<Member> reserve;  // As in paging::Contact.
+  std::vector<Member> reserve;  // As in paging::Resort.
 };
 
 // The primary is always a reserve, and so are the other voters if there are enough spare copies. Of
-// many spare ones each borrower takes a few, first from its own zone, and always the same.
+// many spare ones each borrower takes a few, first from its own zone, and always the same. Those
+// that are `absent` count for neither, but stay among the usual ones so that they are heard again.
 Lenders choose_lenders(const Member& self, const std::map<std::string, Member>& members,
-                       const std::string& primary, const Names& voters);
+                       const std::string& primary, const Names& voters, const Names& absent = {});
 
 // In a large cluster only the voters know every member soon (etcd/roster.h), so a borrowing replica
 // asks one of them now and then whom it should borrow from. Not thread-safe.

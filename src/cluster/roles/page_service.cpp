@@ -54,6 +54,16 @@ ShardSet first_few(ShardSet shards) {
   return few;
 }
 
+Names absent_among(const paging::Sightings& lenders) {
+  Names absent;
+  for (const auto& [name, seen] : lenders) {
+    if (!seen.connected && seen.silent > paging::kSilenceLimit) {
+      absent.push_back(name);
+    }
+  }
+  return absent;
+}
+
 // Latching a lost page borrows it, and it is then written like any changed page. It starts after
 // the `last` one that it tried, so one that nobody has keeps no other waiting.
 void repair_lost_pages(pages::Storage& storage, PageId& last, const std::stop_token& stop) {
@@ -154,6 +164,13 @@ std::optional<Member> PageService::find_log_donor(Lsn saved) const {
     }
   }
   return donor;
+}
+
+Lsn PageService::log_for_questions() const {
+  ThreadLock lock(mutex_);
+  const std::shared_ptr<paging::Lender> lender = lender_;
+  lock.unlock();
+  return lender ? lender->awaited() : Lsn{};
 }
 
 Lenders PageService::lenders_for(const Member& borrower) const {
@@ -303,6 +320,7 @@ void PageService::call_voters(const std::stop_token& stop) {
 // There may be a thousand borrowers, so a reserve is spared even their lines until it is needed.
 void PageService::call_full_copies(const std::stop_token& stop) {
   Lenders chosen;
+  Names absent;
   LenderAdvice advice(peers_);
   do {
     ThreadLock lock(mutex_);
@@ -310,8 +328,9 @@ void PageService::call_full_copies(const std::stop_token& stop) {
     const std::string primary = primary_;
     const Names voters = voters_;
     lock.unlock();
-    if (advice.refresh(primary, voters) || chooses) {
-      chosen = choose_lenders(peers_.self(), advice.members(), primary, voters);
+    const Names were_absent = std::exchange(absent, absent_among(fetcher_.sightings()));
+    if (advice.refresh(primary, voters) || chooses || absent != were_absent) {
+      chosen = choose_lenders(peers_.self(), advice.members(), primary, voters, absent);
     }
     std::vector<Member> lenders = chosen.usual;
     if (const Deadline needed = fetcher_.last_need_of_reserve();
@@ -321,8 +340,10 @@ void PageService::call_full_copies(const std::stop_token& stop) {
     std::vector<paging::Contact> contacts;
     contacts.reserve(lenders.size());
     for (const Member& each : lenders) {
-      contacts.push_back(
-          {each.name, raw(each.incarnation), dial(each), contacts.size() >= chosen.usual.size()});
+      const paging::Resort resort = contacts.size() < chosen.usual.size() ? paging::Resort::kUsual
+                                    : each.name == primary                ? paging::Resort::kLast
+                                                           : paging::Resort::kReserve;
+      contacts.push_back({each.name, raw(each.incarnation), dial(each), resort});
     }
     fetcher_.set_lenders(contacts);
     lock.lock();

@@ -54,6 +54,8 @@ class PageService {
   // take more from, if a loan is waiting for that or it might soon be gone.
   std::optional<Member> find_log_donor(Lsn saved) const;
   bool has_loan_beyond(Lsn saved) const { return fetcher_.log_for_loans() > saved; }
+  // As paging::Lender::awaited().
+  Lsn log_for_questions() const;
 
   // As far as this node knows the members.
   Lenders lenders_for(const Member& borrower) const;
