@@ -34,6 +34,8 @@ enum class NewForm : std::uint8_t {
   kUnprovenStarts = 6,
   kUpgradeMarks = 6,
   kPartnerIds = 7,  // And what a record has of offers and of forced promotions' losses.
+
+  kSubscriptionStanding = 7,  // Also replacements, and a fingerprint's later fields.
 };
 
 constexpr ClusterVersion version_of(NewForm form) { return static_cast<ClusterVersion>(form); }

@@ -118,9 +118,8 @@ bool ChangeRecorder::needs_old_row(const txn::Entry& old, const txn::Entry& row)
   }
   return std::ranges::any_of(identity_, [&](ColumnPosition position) {
     const Cell cell = cell_outside_key(layouts_.of(row.value).slots[position], row.value);
-    return cell.large ||
-           !cell.value.identical(
-               cell_outside_key(layouts_.of(old.value).slots[position], old.value).value);
+    const Cell was = cell_outside_key(layouts_.of(old.value).slots[position], old.value);
+    return cell.large || was.large || !cell.value.identical(was.value);
   });
 }
 

@@ -16,7 +16,7 @@ inline constexpr std::uint8_t kSourceChange = 21;  // In the place of a ChangeKi
 struct SourceChange {
   enum class Kind : std::uint8_t {
     kListed,          // Its publications, or their kinds of change, are others now.
-    kNamed,           // It has been made, or has got its name.
+    kNamed,           // It has been made, or has got its name or parent.
     kRowsAttached,    // With the partition `object`.
     kRowsTruncated,   // In the partition `object` alone.
     kRowsDetached,    // The partition `object` has been detached or dropped.

@@ -88,10 +88,12 @@ std::optional<SourceLook> Lookout::look(Lsn position) {
     publisher.query("COMMIT");
     relations_ = found->relations;
   }
-  rested_at_ = after(std::min<Duration>(4 * (Clock::now() - began), kLongestRest));
+  const Duration took = Clock::now() - began;
+  rested_at_ = after(std::min<Duration>(4 * took, kLongestRest));
+  due_at_ = rested_at_ + (is_marked_ ? 50 * took : Duration()) + kPauseBetweenIdleLooks;
   covered_ = std::max(covered, position);
   if (found) {
-    found->is_marked = *is_marked_;
+    found->is_marked = is_marked_;
     found->position = covered_;
   }
   return found;
@@ -127,10 +129,6 @@ Lsn Lookout::end_of_visible_commits() {
 
 bool Lookout::has_seen(Xid transaction) const {
   return first_.is_baton() || sight_.has(transaction);
-}
-
-bool Lookout::is_due() const {
-  return !first_.is_baton() && Clock::now() > rested_at_ + kPauseBetweenIdleLooks;
 }
 
 }  // namespace baton::stream

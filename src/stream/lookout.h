@@ -35,7 +35,7 @@ class Lookout {
   // PostgreSQL streams a commit a moment before other sessions can see it.
   bool has_seen(Xid transaction) const;
   // So there is another look now and then, even if the stream stays where it is.
-  bool is_due() const;
+  bool is_due() const { return Clock::now() > due_at_; }
 
  private:
   Lsn position_now(std::string_view of_primary = "flush");
@@ -46,12 +46,13 @@ class Lookout {
   const std::set<catalog::Oid> tables_;
   bool is_streaming_ = false;
   std::optional<Publisher> second_;
-  std::optional<bool> is_marked_;
+  bool is_marked_ = false;
   std::set<catalog::Oid> relations_;
   Publisher::Row digest_;
   Sight sight_;
   Lsn covered_{};
   Deadline rested_at_{};
+  Deadline due_at_{};
 };
 
 }  // namespace baton::stream

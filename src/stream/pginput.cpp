@@ -82,8 +82,8 @@ Relation decode_relation(Fields& in) {
   relation.has_key = in.letter() != raw(catalog::ReplicaIdentity::kFull);
   for (auto left = in.number<std::uint16_t>(); left > 0; --left) {
     const bool identifies = (in.letter() & 1) != 0;
-    relation.columns.push_back({in.name(), in.number<catalog::Oid>(), identifies});
-    in.number<std::int32_t>();  // The type modifier.
+    relation.columns.push_back(
+        {in.name(), in.number<catalog::Oid>(), identifies, in.number<std::int32_t>()});
   }
   return relation;
 }

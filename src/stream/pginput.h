@@ -39,6 +39,7 @@ struct Relation {
     std::string name;
     catalog::Oid type = catalog::kNoOid;
     bool identifies = false;
+    std::int32_t modifier = -1;
   };
   catalog::Oid oid = catalog::kNoOid;
   std::string schema;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <map>
 
 #include "base/error.h"
@@ -55,6 +56,11 @@ void check_protocol(const std::string& text) {
   if (version < 1 || version > kNewestProtocol) {
     throw unsupported(fmt::format("proto_version {}", version));
   }
+}
+
+// An update if there is none.
+ChangeKind any_kind_of(catalog::ChangeKinds kinds) {
+  return kinds != 0 ? static_cast<ChangeKind>(std::bit_floor(kinds)) : catalog::kUpdateChange;
 }
 
 void put_string(std::string_view text, std::string& out) { out.append(text).push_back('\0'); }
@@ -356,13 +362,14 @@ void Pgoutput::send_truncate(const Commit& commit, ByteReader& in) {
   sink_.end_message();
 }
 
-// It stands for updates, so a consumer that wants none is not told.
+// Whichever kinds of change a consumer wants, the rows that it has are others now.
 void Pgoutput::send_rewrite(const Commit& commit, ByteReader& in) {
   if (!options_.rewrites) {
     return;
   }
-  if (const Relation* relation =
-          announce(commit, in.fixed<std::uint64_t>(), catalog::kUpdateChange)) {
+  const auto shape_id = in.fixed<std::uint64_t>();
+  const catalog::ChangeKinds kinds = relation_of(commit, shape_id, reader_.shape(shape_id)).kinds;
+  if (const Relation* relation = announce(commit, shape_id, any_kind_of(kinds))) {
     put_integer(relation->oid, start(commit, 'W'));
     sink_.end_message();
   }
@@ -377,8 +384,8 @@ void Pgoutput::send_column_name(const Commit& commit, ByteReader& in) {
   const auto shape_id = in.fixed<std::uint64_t>();
   const StreamShape& shape = reader_.shape(shape_id);
   if (const Relation& relation = relation_of(commit, shape_id, shape);
-      relation.oid == shape.oid && (relation.kinds & catalog::kUpdateChange) != 0) {
-    const catalog::Oid table = announce(commit, shape_id, catalog::kUpdateChange)->oid;
+      relation.oid == shape.oid && relation.kinds != 0) {
+    const catalog::Oid table = announce(commit, shape_id, any_kind_of(relation.kinds))->oid;
     std::string& out = start(commit, 'N');
     put_integer(table, out);
     put_string(in.rest(), out);

@@ -18,7 +18,8 @@ enum class RowKind : std::uint8_t {
   kSource,
   kDoubt,
   kFingerprint,
-  kRemembers
+  kRemembers,
+  kStanding
 };
 
 std::string progress_key(RowKind kind, std::uint64_t table = catalog::kNoOid) {
@@ -136,6 +137,50 @@ bool TableSource::is_same_as(const TableSource& later) const {
 
 bool can_store_fingerprints(txn::Transaction& transaction) {
   return admits(transaction.store().log().version(), NewForm::kFingerprints);
+}
+
+bool can_store_standing(txn::Transaction& transaction) {
+  return admits(transaction.store().log().version(), NewForm::kSubscriptionStanding);
+}
+
+std::optional<Standing> read_standing(const txn::View& view,
+                                      const catalog::Subscription& subscription) {
+  std::string stored;
+  if (!view.of(subscription.progress).read(progress_key(RowKind::kStanding), stored)) {
+    return std::nullopt;
+  }
+  ByteReader in(stored);
+  return Standing{in.varint<bool>(), in.varint<Lsn>(), in.varint<bool>()};
+}
+
+void write_standing(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                    const Standing& standing) {
+  std::string value;
+  ByteWriter(value)
+      .varint(standing.is_stopped)
+      .varint(standing.failed_commit)
+      .varint(standing.is_checking);
+  replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kStanding), value);
+}
+
+std::set<catalog::Oid> read_replacements(const txn::View& view,
+                                         const catalog::Subscription& subscription) {
+  std::set<catalog::Oid> tables;
+  visit_table_rows(view, subscription.progress, RowKind::kPosition,
+                   [&](catalog::Oid table, std::string_view value) {
+                     if (ByteReader in(value); in.varint<Lsn>() == kAwaitsCopy && !in.done()) {
+                       tables.insert(table);
+                     }
+                   });
+  return tables;
+}
+
+void write_replacement(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                       catalog::Oid table) {
+  std::string value;
+  ByteWriter(value).varint(kAwaitsCopy).varint(true);
+  replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kPosition, table),
+                       value);
 }
 
 Doubts read_doubts(const txn::View& view, const catalog::Subscription& subscription) {

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -112,13 +113,30 @@ using TableSources = std::map<catalog::Oid, TableSource>;
 // The tables that may differ from the publisher's, each with the reason.
 using Doubts = std::map<catalog::Oid, std::string>;
 
+// What only the primary could otherwise know of a subscription's state.
+struct Standing {
+  bool operator==(const Standing&) const = default;
+
+  bool is_stopped = false;
+  Lsn failed_commit{};       // Zero if no transaction was to blame.
+  bool is_checking = false;  // Its list of tables may not be the publisher's.
+};
+
 // Whether the cluster's version allows fingerprints, and the reasons for doubts.
 bool can_store_fingerprints(txn::Transaction& transaction);
+// Whether it allows a Standing, a replacement, and a fingerprint's later fields.
+bool can_store_standing(txn::Transaction& transaction);
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription);
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription);
 TableSources read_sources(const txn::View& view, const catalog::Subscription& subscription);
 TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription);
+// Nothing before cluster version 7.
+std::optional<Standing> read_standing(const txn::View& view,
+                                      const catalog::Subscription& subscription);
+// The tables whose awaited copies are to take the place of their rows.
+std::set<catalog::Oid> read_replacements(const txn::View& view,
+                                         const catalog::Subscription& subscription);
 Doubts read_doubts(const txn::View& view, const catalog::Subscription& subscription);
 // Whether every table that has ever left it has a Departure. Release 0.5.0 forgot those.
 bool remembers_departures(const txn::View& view, const catalog::Subscription& subscription);
@@ -131,6 +149,12 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
                     const Progress& progress);
 void write_table_start(txn::Transaction& transaction, const catalog::Subscription& subscription,
                        catalog::Oid table, std::optional<Lsn> start);
+// These two require can_store_standing(). A replacement gives the start kAwaitsCopy, and lasts
+// until the table gets its next start.
+void write_replacement(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                       catalog::Oid table);
+void write_standing(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                    const Standing& standing);
 void write_source(txn::Transaction& transaction, const catalog::Subscription& subscription,
                   catalog::Oid table, const std::optional<TableSource>& source);
 void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,

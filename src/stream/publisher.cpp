@@ -179,6 +179,17 @@ Publisher::Publisher(Route route)
   is_baton_ = query_row(kPrepareSession, 1)[0].find("Baton") != std::string::npos;
 }
 
+bool Publisher::is_baton_since(int minor) const {
+  const char* version = PQparameterStatus(connection_.get(), "server_version");
+  const std::string_view text = version != nullptr ? version : "";
+  for (int earlier = 0; earlier < minor; ++earlier) {
+    if (text.find(fmt::format("Baton 0.{}.", earlier)) != std::string_view::npos) {
+      return false;
+    }
+  }
+  return is_baton_;
+}
+
 int Publisher::major_version() const { return PQserverVersion(connection_.get()) / 10'000; }
 
 int Publisher::socket() const { return PQsocket(connection_.get()); }

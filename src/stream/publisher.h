@@ -41,6 +41,8 @@ class Publisher {
   explicit Publisher(Route route);
 
   bool is_baton() const { return is_baton_; }
+  // Whether it is Baton 0.x, with at least that x, or a later one.
+  bool is_baton_since(int minor) const;
   int major_version() const;
   int socket() const;
 

@@ -149,23 +149,26 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
   return tables;
 }
 
-std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& table,
-                                            absl::FunctionRef<bool(const std::string&)> wanted) {
-  std::vector<std::uint32_t> types(table.columns.size());
+std::vector<types::Type> complete_columns(Publisher& publisher, RemoteTable& table,
+                                          absl::FunctionRef<bool(const std::string&)> wanted) {
+  std::vector<types::Type> types(table.columns.size());
   for (const Publisher::Row& row : publisher.query(
            fmt::format(
                R"(SELECT attname, CASE typbasetype WHEN 0 THEN atttypid ELSE typbasetype END,
-                            attgenerated <> '' AND has_column_privilege(attrelid, attnum, 'SELECT')
+                            attgenerated <> '' AND has_column_privilege(attrelid, attnum, 'SELECT'),
+                            greatest(atttypmod, typtypmod, -1) + 1
                           FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
                           WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped)",
                table.oid),
-           3)) {
+           4)) {
+    const types::Type type(static_cast<types::TypeId>(parse_count(row[1])),
+                           static_cast<std::int32_t>(parse_count(row[3])) - 1);
     if (const auto known = std::ranges::find(table.columns, row[0]); known != table.columns.end()) {
-      types[known - table.columns.begin()] = parse_count(row[1]);
+      types[known - table.columns.begin()] = type;
     } else if (row[2] == "t" && wanted(row[0])) {
       table.columns.push_back(row[0]);
       table.has_unpublished_columns = true;
-      types.push_back(parse_count(row[1]));
+      types.push_back(type);
     }
   }
   return types;

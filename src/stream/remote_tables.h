@@ -35,8 +35,8 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
 
 // Adds the `wanted` generated columns, which are not published. Gives each column's type, or for a
 // domain the one beneath it.
-std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& table,
-                                            absl::FunctionRef<bool(const std::string&)> wanted);
+std::vector<types::Type> complete_columns(Publisher& publisher, RemoteTable& table,
+                                          absl::FunctionRef<bool(const std::string&)> wanted);
 
 // The publisher's functions, except those of extensions.
 std::vector<catalog::FunctionText> read_functions(Publisher& publisher);

@@ -1,6 +1,5 @@
 #include "stream/source_look.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -58,10 +57,12 @@ class LookReader {
     read_publications();
     for (const auto& [oid, relation] : relations_) {
       TableLook table{life, followed_};
-      const std::set<std::string> listed_columns = add_memberships(oid, table);
+      const std::set<std::string> listed_columns =
+          is_sent_by_name(oid) ? add_memberships(oid, table) : std::set<std::string>();
       if (!table.memberships.empty()) {
         look_.published[{relation.part.schema, relation.part.name}] = oid;
       }
+      look_.present[oid] = {relation.part, !table.memberships.empty()};
       if (wanted.contains(oid)) {
         table.is_partitioned = relation.is_partitioned;
         listed_columns_[oid] = listed_columns;
@@ -96,7 +97,7 @@ class LookReader {
     std::map<Oid, std::string> schemas;
   };
   struct TypeRow {
-    Oid inner = catalog::kNoOid;  // Its elements' type, or the one beneath a domain.
+    Oid inner = catalog::kNoOid;  // Its elements' type, or the one beneath a domain or range.
     Oid relation = catalog::kNoOid;
     std::map<Oid, TableLook::Label> labels;
   };
@@ -110,22 +111,27 @@ class LookReader {
     return publisher_.is_baton() ? otherwise : sql;
   }
   std::string stamp_of(const std::string& row) const {
-    return in_postgresql(fmt::format("{0}.xmin || ' ' || {0}.cmin", row), "'0'");
+    // An update that is rolled back writes over cmin.
+    return in_postgresql(
+        fmt::format("{0}.xmin || ' ' || CASE WHEN {0}.xmax = 0 THEN {0}.cmin::text ELSE '' END",
+                    row),
+        "'0'");
   }
 
   void read_relations() {
     for (const Publisher::Row& row : publisher_.query(
              R"(SELECT c.oid, nspname, relname, relkind, relfilenode, relnamespace, relpersistence
                 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't')",
+                WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't')",
              7)) {
       const bool is_partitioned = row[3] == "p";
-      relations_[parse_oid(row[0])] = {{.schema = row[1],
-                                        .name = row[2],
-                                        .file = is_partitioned ? 0 : parse_count(row[4]),
-                                        .is_unlogged = !is_partitioned && row[6] == "u"},
-                                       is_partitioned,
-                                       parse_oid(row[5])};
+      relations_[parse_oid(row[0])] = {
+          {.schema = row[1],
+           .name = row[2],
+           .file = is_partitioned ? 0 : parse_count(row[4]),
+           .is_unlogged = row[3] == "f" || (!is_partitioned && row[6] == "u")},
+          is_partitioned,
+          parse_oid(row[5])};
     }
     for (const Publisher::Row& row :
          publisher_.query(fmt::format("SELECT inhrelid, inhparent, {} FROM pg_inherits i WHERE NOT "
@@ -154,6 +160,8 @@ class LookReader {
         for (int bit = 0; bit < 4; ++bit) {
           kinds |= row[3 + bit] == "t" ? 1 << bit : 0;
         }
+        look_.kinds |= kinds;
+        look_.goes_via_roots |= row[7] == "t";
         followed->second = parse_oid(row[0]);
         publications_[followed->second] = {
             {row[1], fmt::format("{} {} {}", row[0], row[7], row[8]), kinds},
@@ -194,6 +202,16 @@ class LookReader {
     }
   }
 
+  // Nothing is sent of an unlogged table, and a partition goes by its highest published ancestor.
+  bool is_sent_by_name(Oid oid) const {
+    const TableLook::Part& part = relations_.at(oid).part;
+    TableLook above;
+    if (part.parent != catalog::kNoOid) {
+      add_memberships(part.parent, above);
+    }
+    return !part.is_unlogged && above.memberships.empty();
+  }
+
   // Returns the numbers in its column list, or none.
   std::set<std::string> add_memberships(Oid oid, TableLook& table) const {
     std::set<std::string> listed_columns;
@@ -231,9 +249,21 @@ class LookReader {
     return listed_columns;
   }
 
+  void read_partition_changes() {
+    if (look_.tables.empty() || !publisher_.is_baton_since(7)) {
+      return;
+    }
+    for (const Publisher::Row& row : publisher_.query(
+             "SELECT oid, baton_partition_changes(oid) FROM pg_class WHERE relkind = 'p'", 2)) {
+      if (const auto found = relations_.find(parse_oid(row[0])); found != relations_.end()) {
+        found->second.part.file_writers = {parse_oid(row[1])};
+      }
+    }
+  }
+
   void read_files() {
     if (publisher_.is_baton()) {
-      return;
+      return read_partition_changes();
     }
     for (const Publisher::Row& row : publisher_.query(
              R"(SELECT t.oid, t.xmin FROM pg_class t WHERE t.oid >= 16384 AND t.relkind = 'r'
@@ -256,7 +286,11 @@ class LookReader {
 
   void read_types() {
     for (const Publisher::Row& row : publisher_.query(
-             "SELECT oid, greatest(typelem, typbasetype), typrelid FROM pg_type WHERE oid >= 16384",
+             fmt::format("SELECT oid, greatest(typelem, typbasetype, {}), typrelid FROM pg_type t "
+                         "WHERE oid >= 16384",
+                         in_postgresql("(SELECT rngsubtype FROM pg_range WHERE t.oid IN "
+                                       "(rngtypid, rngmultitypid))",
+                                       "typelem")),
              3)) {
       types_[parse_oid(row[0])] = {parse_oid(row[1]), parse_oid(row[2])};
     }
@@ -270,7 +304,7 @@ class LookReader {
     }
   }
 
-  // Beneath any arrays and domains. Null for one that is built in.
+  // Beneath any arrays, domains and ranges. Null for one that is built in.
   const TypeRow* innermost(Oid type) const {
     const auto found = types_.find(type);
     return found == types_.end()                    ? nullptr
@@ -378,17 +412,26 @@ class LookReader {
 };
 
 // ATTACH PARTITION writes every column's row anew. In a table that was made as a partition, they
-// are as old as the system columns', unless each has been altered. Where the commands' numbers
-// are lost, they still lie before those.
-bool were_made_as_partitions(Publisher& publisher, const std::set<Oid>& parts, bool was_replayed) {
+// are as old as the system columns', unless each has been altered. A crash or a failed ALTER
+// loses the commands' numbers, so they must also lie before those, and be untouched.
+bool were_made_as_partitions(Publisher& publisher, const std::set<Oid>& parts) {
   return publisher
              .query(fmt::format(
                  R"(SELECT DISTINCT own.attrelid FROM pg_attribute own JOIN pg_attribute system
                       ON system.attrelid = own.attrelid AND system.attnum = -1
                     WHERE own.attrelid = {} AND own.attinhcount > 0
-                      AND own.xmin = system.xmin AND own.cmin = system.cmin AND {})",
-                 oid_array(parts), was_replayed ? "own.ctid < system.ctid" : "true"))
+                      AND own.xmin = system.xmin AND own.cmin = system.cmin
+                      AND own.ctid < system.ctid AND own.xmax = 0)",
+                 oid_array(parts)))
              .size() == parts.size();
+}
+
+// On PostgreSQL. It takes no right to the tables.
+bool have_no_pages(Publisher& publisher, const std::set<Oid>& tables) {
+  return publisher
+      .query("SELECT FROM pg_class WHERE oid = " + oid_array(tables) +
+             " AND pg_relation_size(oid) > 0")
+      .empty();
 }
 
 // Nothing if the role may not read the table, or it has been dropped or renamed since.
@@ -427,6 +470,16 @@ catalog::ChangeKinds TableLook::kinds() const {
   return all;
 }
 
+bool TableLook::was_written_since(Xid horizon) const {
+  const auto is_since = [&](Xid writer) { return !precedes(writer, horizon); };
+  const auto has_new_stamp = [&](const auto& each) { return is_since(each.second.stamp.writer); };
+  const auto has_new_file = [&](const auto& each) {
+    return std::ranges::any_of(each.second.file_writers, is_since);
+  };
+  return std::ranges::any_of(columns, has_new_stamp) ||
+         std::ranges::any_of(labels, has_new_stamp) || std::ranges::any_of(parts, has_new_file);
+}
+
 void TableLook::forget_commands() {
   for (auto& [oid, part] : parts) {
     part.attached.is_first_command = false;
@@ -439,13 +492,9 @@ void TableLook::forget_commands() {
   }
 }
 
-bool marks_sources(Publisher& publisher) try {
-  return publisher.is_baton() && publisher.query_row("SELECT baton_marks_sources()", 1)[0] == "t";
-} catch (const SqlError& error) {
-  if (!absl::StrContains(error.message, "baton_marks_sources")) {  // Release 0.5.0 lacks it.
-    throw;
-  }
-  return false;
+bool marks_sources(Publisher& publisher) {
+  return publisher.is_baton_since(6) &&
+         publisher.query_row("SELECT baton_marks_sources()", 1)[0] == "t";
 }
 
 SourceLook read_look(Publisher& publisher, std::span<const std::string> publications,
@@ -453,8 +502,7 @@ SourceLook read_look(Publisher& publisher, std::span<const std::string> publicat
   return LookReader(publisher, publications).read(tables);
 }
 
-Attachment read_attachment(Publisher& publisher, const TableLook& table, Oid partition,
-                           bool was_replayed) {
+Attachment read_attachment(Publisher& publisher, const TableLook& table, Oid partition) {
   std::set<Oid> parts{partition};
   for (std::size_t known = 0; std::exchange(known, parts.size()) != parts.size();) {
     for (const auto& [oid, part] : table.parts) {
@@ -463,7 +511,8 @@ Attachment read_attachment(Publisher& publisher, const TableLook& table, Oid par
       }
     }
   }
-  if (!publisher.is_baton() && were_made_as_partitions(publisher, parts, was_replayed)) {
+  if (!publisher.is_baton() &&
+      (were_made_as_partitions(publisher, parts) || have_no_pages(publisher, parts))) {
     return Attachment::kEmpty;
   }
   const TableLook::Part& part = table.parts.at(partition);
@@ -492,6 +541,18 @@ Xid last_transaction(Publisher& publisher) {
       parse_count(publisher.query_row("SELECT (age('3'::xid)::int8 + 2) & 4294967295", 1)[0]));
 }
 
+std::optional<Xid> horizon_of_slot(Publisher& publisher, const std::string& slot) {
+  if (publisher.is_baton()) {
+    return std::nullopt;
+  }
+  const std::vector<Publisher::Row> rows = publisher.query(
+      "SELECT catalog_xmin FROM pg_replication_slots WHERE catalog_xmin IS NOT "
+      "NULL AND slot_name = " +
+          types::quote_literal(slot),
+      1);
+  return rows.empty() ? std::nullopt : std::optional<Xid>(parse_oid(rows[0][0]));
+}
+
 std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table,
                                    const std::string& filter) {
   const auto rows = select_from(publisher, table, "count(*), pg_current_snapshot()",
@@ -503,7 +564,10 @@ std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& 
                   Sight::parse(rows->at(0).at(1))};
 }
 
-bool may_have_own_rows(Publisher& publisher, const TableLook::Part& table) {
+bool may_have_own_rows(Publisher& publisher, Oid oid, const TableLook::Part& table) {
+  if (!publisher.is_baton() && table.file != 0 && have_no_pages(publisher, {oid})) {
+    return false;
+  }
   const auto rows = select_from(publisher, table, "", "LIMIT 1");
   return !rows || !rows->empty();
 }

@@ -83,14 +83,16 @@ struct TableLook {
     Stamp attached;
     std::uint64_t file = 0;  // Zero if it is partitioned.
     // The writers of its own, its indexes' and its TOAST table's catalog rows. A new file takes
-    // all.
+    // all. On Baton, a partitioned table's count of attaches and detaches, if it tells that.
     std::set<Xid> file_writers;
-    bool is_unlogged = false;
+    bool is_unlogged = false;  // Or foreign. Its changes are never sent.
   };
 
   bool operator==(const TableLook&) const = default;
   // Those that any of its publications sends.
   catalog::ChangeKinds kinds() const;
+  // On PostgreSQL: whether that transaction or a later one has written any of its catalog rows.
+  bool was_written_since(Xid horizon) const;
   // For rows that PostgreSQL may have replayed, which makes each look like a first command's.
   void forget_commands();
 
@@ -106,12 +108,20 @@ struct TableLook {
 };
 
 struct SourceLook {
+  struct Relation {
+    TableLook::Part part;
+    bool is_published = false;  // Under its own name.
+  };
+
   // Whether the publisher sends a catalog::SourceChange for all that a later look could show.
   bool is_marked = false;
   Lsn position{};                            // It shows the commits up to here.
   std::map<catalog::Oid, TableLook> tables;  // Those that were asked for, unless they are gone.
   std::map<std::pair<std::string, std::string>, catalog::Oid> published;  // All, by name.
-  std::set<catalog::Oid> relations;  // Those whose columns it has read.
+  std::map<catalog::Oid, Relation> present;  // Every table and partition.
+  bool goes_via_roots = false;               // One of the publications does.
+  catalog::ChangeKinds kinds = 0;            // Those that any of the publications sends.
+  std::set<catalog::Oid> relations;          // Those whose columns it has read.
 };
 
 // Asks a Baton publisher for SourceLook::is_marked.
@@ -129,14 +139,17 @@ enum class Attachment : std::uint8_t {
   kUnsure,
 };
 // For a new partition, with those below it. Only one with none below can be kUnsure.
-Attachment read_attachment(Publisher& publisher, const TableLook& table, catalog::Oid partition,
-                           bool was_replayed);
+Attachment read_attachment(Publisher& publisher, const TableLook& table, catalog::Oid partition);
 
 // The SQL condition that the rows of a PostgreSQL partition meet, at all its levels.
 std::string read_bounds(Publisher& publisher, catalog::Oid partition);
 
 // Of PostgreSQL's. Every transaction that has written so far has this ID or an earlier one.
 Xid last_transaction(Publisher& publisher);
+
+// Every earlier transaction had ended at the slot's position. Nothing on Baton, or with no such
+// slot.
+std::optional<Xid> horizon_of_slot(Publisher& publisher, const std::string& slot);
 
 struct RowCount {
   bool operator==(const RowCount&) const = default;
@@ -149,7 +162,7 @@ struct RowCount {
 std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table,
                                    const std::string& filter = "");
 
-// Whether a plain table has rows now, without its children's. True if it cannot be read.
-bool may_have_own_rows(Publisher& publisher, const TableLook::Part& table);
+// Whether it has rows now, without its children's by inheritance. True if it cannot be read.
+bool may_have_own_rows(Publisher& publisher, catalog::Oid oid, const TableLook::Part& table);
 
 }  // namespace baton::stream

@@ -218,7 +218,7 @@ def test_a_conversion_by_the_time_zone_here_is_compared(standalone, source, zone
     catch_up(standalone, source)
     for side, own in (standalone, zone), (source, "UTC"):
         side.psql(f"SET TimeZone = '{own}'; ALTER TABLE t ALTER at TYPE timestamptz")
-    assert "time zone" in (stop_of(standalone, source) or "")
+    assert (stop_of(standalone, source) is None) == is_equal
     assert standalone.rows(COMPARE) == [(is_equal,)]
 
 
@@ -248,7 +248,7 @@ def test_the_same_formulas_stop_nothing(standalone, source):
 def test_it_can_be_compared_after_a_change_of_type(standalone, source, here, is_equal):
     standalone.psql(f"ALTER TABLE t ALTER n TYPE bigint USING {here}")
     source.psql("ALTER TABLE t ALTER n TYPE bigint USING n * 100;" + INSERT)
-    assert stop_of(standalone, source)
+    assert stop_of(standalone, source) or is_equal
     assert standalone.rows(COMPARE) == [(is_equal,)]
     assert (stop_of(standalone, source) is None) == is_equal
 
@@ -320,16 +320,18 @@ def test_it_waits_for_the_same_change_here(standalone, source, change):
 
 
 def test_only_a_clean_comparison_or_the_operator_s_word_lifts_the_stop(standalone, source):
-    source.psql(PUT_BACK.format("") + INSERT)
+    source.psql(PUT_BACK.format("UPDATE t SET n = 5 WHERE id = 1;") + INSERT)
     assert "may differ" in (stop_of(standalone, source) or "")
     standalone.psql(f"{REFRESH} WITH (copy_data = false)")
     standalone.stop()
     standalone.start()
     assert "may differ" in (stop_of(standalone, source) or "")
+    standalone.psql("UPDATE t SET n = 5 WHERE id = 1")
     assert standalone.rows(COMPARE) == [(True,)]
     assert stop_of(standalone, source) is None
 
     source.psql(PUT_BACK.format("DELETE FROM t WHERE id = 2;"))
+    assert "may differ" in (stop_of(standalone, source) or "")
     assert standalone.rows(COMPARE) == [(False,)]
     assert "may differ" in (stop_of(standalone, source) or "")
     standalone.psql(f"{REFRESH} WITH (keep_rows = 't')")

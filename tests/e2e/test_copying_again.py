@@ -60,9 +60,6 @@ def test_a_row_from_here_does_not_come_back_twice(standalone, start_cluster, is_
         standalone.psql("INSERT INTO t VALUES (2)")
     catch_up(other, standalone)
     standalone.psql("ALTER SUBSCRIPTION s ENABLE")
-    if is_written:
-        assert "rows from here" in await_error(standalone, "55000")[1]
-        standalone.psql(f"{REFRESH} WITH (copy_again = 't')")
     catch_up(standalone, other)
     assert standalone.rows(IDS) == other.rows(IDS) == [([1, 2] if is_written else [1],)]
 
@@ -81,7 +78,7 @@ def test_a_row_that_was_deleted_here_does_not_come_back(standalone, start_cluste
     started = """SELECT FROM pg_stat_activity WHERE query = 'copying tables'
                  UNION SELECT FROM baton_subscriptions WHERE state <> 'copying'"""
     wait_until(lambda: standalone.rows(started), "it wants to copy")
-    assert standalone.rows("TABLE t") == []
+    assert standalone.rows(IDS) == [([1],)]
     other.psql("ALTER SUBSCRIPTION s ENABLE")
     catch_up(standalone, other)
     catch_up(other, standalone)
@@ -188,3 +185,34 @@ def test_another_subscriptions_backlog_cannot_overwrite_the_copy(standalone, sta
                 "ALTER PUBLICATION q ADD TABLE t; UPDATE t SET note = 'new'")
     standalone.psql(REFRESH)
     assert_refused(standalone, "55006", name="second")
+
+
+def test_a_copy_that_fails_keeps_the_old_rows(standalone, publisher):
+    follow(standalone, publisher, first="INSERT INTO t VALUES (1);")
+    standalone.psql("ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0)")
+    publisher.psql("INSERT INTO t VALUES (-2)")
+    await_error(standalone, "23514")
+    standalone.psql(f"{REFRESH} WITH (copy_again = 't')")
+    failed = "SELECT FROM baton_subscriptions WHERE error_context LIKE '%first copy%'"
+    wait_until(lambda: standalone.rows(failed), "the copy has failed")
+    assert standalone.rows(IDS) == [([1],)]
+    standalone.stop()
+    standalone.start()
+    standalone.psql("ALTER TABLE t DROP CONSTRAINT positive")
+    assert_same(standalone, publisher, "t")
+
+
+def test_readers_have_the_old_rows_until_the_copy_is_whole(standalone, publisher):
+    follow(standalone, publisher, first="INSERT INTO t VALUES (1), (2);")
+    standalone.psql("""DELETE FROM t WHERE id = 2;
+        CREATE FUNCTION wait() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END';
+        CREATE TRIGGER wait BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION wait();
+        ALTER TABLE t ENABLE ALWAYS TRIGGER wait""")
+    with standalone.connect() as holder:
+        holder.execute("SELECT pg_advisory_lock(7)")
+        standalone.psql(f"{REFRESH} WITH (copy_again = 't')")
+        waiting = "SELECT FROM pg_stat_activity WHERE wait_event = 'advisory'"
+        wait_until(lambda: standalone.rows(waiting), "the copy has begun")
+        assert standalone.rows(IDS) == [([1],)]
+    assert_same(standalone, publisher, "t")

@@ -309,6 +309,7 @@ void require_in_every_release(const Binder& binder, const types::Function& funct
                                      Added{"baton_keep_snapshot", 2, ClusterVersion{6}},
                                      Added{"baton_marks_sources", 0, ClusterVersion{6}},
                                      Added{"baton_null_or_still_in_domains", 1, ClusterVersion{6}},
+                                     Added{"baton_partition_changes", 1, ClusterVersion{7}},
                                      Added{"baton_publication_is_older", 2, ClusterVersion{6}},
                                      Added{"baton_snapshot_at", 1, ClusterVersion{6}},
                                      Added{"baton_upgrade_state", 2, ClusterVersion{6}}};

@@ -311,6 +311,7 @@ void Dropper::drop_relation(Oid oid) {
   for (const ForeignKey& key : table->foreign_keys) {
     drop_foreign_key(oid, key.oid);
   }
+  log_dropped(edit_, *table);
   leave_partition_tree(*table, subject);
   drop_storage(edit_, *table);
   if (table->kind != TableKind::kView && !table->is_type()) {

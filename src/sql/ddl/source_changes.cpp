@@ -33,6 +33,14 @@ std::vector<SourceChange::Share> shares_in(const catalog::Catalog& catalog, cons
   return shares;
 }
 
+SourceChange listed_until_now(const catalog::Catalog& catalog, const Table& table) {
+  SourceChange change{.kind = SourceChange::Kind::kListed, .shares = shares_in(catalog, table)};
+  for (SourceChange::Share& share : change.shares) {
+    std::swap(share.before, share.after);
+  }
+  return change;
+}
+
 // Adds the table's shares to those that the change has.
 void log_source_change(Edit& edit, const catalog::Catalog& catalog, const Table& table,
                        SourceChange change) {
@@ -71,15 +79,21 @@ void log_listing(Edit& edit, const catalog::Catalog& before, const Table& table)
     return std::tie(each.oid, each.name, each.kinds, each.via_partition_root);
   };
   if (saved != nullptr && !std::ranges::equal(saved->listings, table.listings, {}, terms, terms)) {
-    SourceChange change{.kind = SourceChange::Kind::kListed, .shares = shares_in(before, *saved)};
-    for (SourceChange::Share& share : change.shares) {
-      std::swap(share.before, share.after);
-    }
-    log_source_change(edit, before, table, std::move(change));
+    log_source_change(edit, before, table, listed_until_now(before, *saved));
   }
   if (!table.listings.empty() &&
-      (saved == nullptr || saved->name != table.name || saved->schema != table.schema)) {
+      (saved == nullptr || saved->name != table.name || saved->schema != table.schema ||
+       saved->partition_of != table.partition_of)) {
     log_source_change(edit, before, table, {SourceChange::Kind::kNamed});
+  }
+}
+
+void log_dropped(Edit& edit, const Table& table) {
+  if (!table.listings.empty()) {
+    const CatalogPtr newest = edit.catalog();
+    Table unlisted = table;
+    unlisted.listings.clear();
+    log_source_change(edit, *newest, unlisted, listed_until_now(*newest, table));
   }
 }
 

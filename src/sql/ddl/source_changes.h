@@ -6,8 +6,12 @@
 
 namespace baton::sql::ddl {
 
-// Call once any table has been saved. Tells of a new name, and of other publications or kinds.
+// Call once any table has been saved. Tells of a new name or parent, and of other publications or
+// kinds.
 void log_listing(Edit& edit, const catalog::Catalog& before, const Table& table);
+
+// Call before a table is dropped.
+void log_dropped(Edit& edit, const Table& table);
 
 // Each tells the partition's ancestors. Call while it is attached, and has its rows.
 void log_attached(Edit& edit, Oid partition);

@@ -6,7 +6,7 @@
 #include "sql/session/functions/table_ranges.h"
 #include "sql/session/queries/past_rows.h"
 #include "sql/session/routines/calls.h"
-#include "sql/session/subscriptions/comparison.h"
+#include "sql/session/subscriptions/compare_function.h"
 #include "sql/session/views/activity_tables.h"
 #include "sql/system/host.h"
 

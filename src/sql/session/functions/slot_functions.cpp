@@ -225,6 +225,15 @@ void add_slot_functions(types::Registry& registry) {
           "baton_marks_sources", {}, kBool,
           [](const Call& call) { return catalog::logs_source_changes(env_of(call).transaction); })
       .varying();
+  registry
+      .function("baton_partition_changes", {kOid}, kInt8,
+                [](const Call& call, std::int64_t oid) {
+                  const catalog::Table* table = env_of(call).statement_catalog().find_table(oid);
+                  return static_cast<std::int64_t>(table != nullptr && table->partitioning
+                                                       ? table->partitioning->membership_changes
+                                                       : 0);
+                })
+      .varying();
   add_reader(registry, "pg_logical_slot_get_binary_changes", ChangeRows<true>::open);
   add_reader(registry, "pg_logical_slot_peek_binary_changes", ChangeRows<false>::open);
 }

@@ -9,6 +9,7 @@
 #include "sql/session/commands/commands.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/shared_rows.h"
+#include "sql/session/subscriptions/standing.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -57,8 +58,8 @@ void Applier::take(const input::Begin& begin) {
   if (open_) {
     throw input::violation("a transaction inside another");
   }
-  if (held_at_ != Lsn{} && begin.commit >= held_at_) {
-    pass(held_at_);
+  if (hold_.position != Lsn{} && begin.commit >= hold_.position) {
+    pass(hold_.position);
     save();
     for (;;) {  // Whoever lifts the hold restarts the subscription.
       runtime::sleep_for(std::chrono::hours(1), runtime::Interruptible::kYes);
@@ -114,7 +115,9 @@ void Applier::note_reached(Lsn position) {
 
 void Applier::take(const input::Relation& remote) {
   relations_[remote.oid] = {remote};
-  described_ = {described_.second, remote.oid};
+  if (sources_.is_postgresql()) {
+    described_ = {described_.second, remote.oid};
+  }
 }
 
 Applier::Relation& Applier::relation_of(Oid remote) {
@@ -172,10 +175,7 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
     relation.start = start_of(*table);
   }
   if (!relation.is_listed && commit_ >= progress_.listed) [[unlikely]] {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "table \"{}.{}\" is published, but is not yet part of the subscription",
-                   relation.remote.schema, relation.remote.name)
-        .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+    throw table_has_joined(relation.remote.schema, relation.remote.name);
   }
   if (!relation.start && commit_ < history_.known_from) [[unlikely]] {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -271,10 +271,12 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
           relation.guard->check_bounds(relation.target->last_row(), env_.functions);
         }
         if (is_done && change.kind != catalog::kUpdateChange) {
-          if (const Oid part =
+          if (const std::optional<Oid> part =
                   relation.guard->find_counted(relation.target->last_row(), env_.functions);
-              part != catalog::kNoOid) {
-            sources_.note_change(relation.table.front(), part, change.kind);
+              !part) {
+            sources_.give_up_counts(relation.table.front());
+          } else if (*part != catalog::kNoOid) {
+            sources_.note_change(relation.table.front(), *part, change.kind);
           }
         }
       });
@@ -360,7 +362,8 @@ void Applier::take(const input::Truncation& truncation) {
              "a TRUNCATE there named a parent, and not a partition that is followed by name"}});
       }
     }
-    truncate_as_replica(env_, std::move(reach.emptied), options);
+    truncate_as_replica(env_, reach.emptied, options);
+    sources_.note_own_truncation(reach.emptied);
   }
 }
 
@@ -368,7 +371,7 @@ void Applier::take(const input::Rewrite& rewrite) {
   if (Relation& relation = relation_of(rewrite.relation);
       !is_skipping_ && wants_changes(relation, env_.catalogs.newest_catalog()) &&
       sources_.is_judged(relation.table.front())) {
-    if (held_at_ != Lsn{}) {
+    if (hold_.passes_stops) {
       throw Doubted(
           stream::Doubts{{relation.table.front(), "ALTER TABLE has changed values in it there"}});
     }
@@ -419,6 +422,7 @@ void Applier::save() {
   session_.commit([&] {
     stream::write_progress(env_.transaction, session_.subscription(), progress_);
     sources_.save();
+    keep_standing(session_);
   });
   saved_ = progress_;
   has_own_trees_ = must_end_batch_ = false;

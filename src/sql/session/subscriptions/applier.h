@@ -12,10 +12,16 @@
 
 namespace baton::sql::subscriptions {
 
+// For a comparison, which needs the tables as of one position.
+struct Hold {
+  Lsn position{};             // If set, no transaction from there on is applied.
+  bool passes_stops = false;  // The operator has asked, so tables in doubt take their changes.
+};
+
 class Applier {
  public:
   Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
-          SourceWatch& sources, stream::TableHistory history = {}, Lsn held_at = {},
+          SourceWatch& sources, stream::TableHistory history = {}, Hold hold = {},
           stream::TimelineWatch* timeline = nullptr)
       : session_(session),
         saved_(saved),
@@ -23,7 +29,7 @@ class Applier {
         starts_(std::move(starts)),
         history_(std::move(history)),
         sources_(sources),
-        held_at_(held_at),
+        hold_(hold),
         timeline_(timeline) {}
 
   // If this throws, call give_up() and nothing else.
@@ -45,6 +51,7 @@ class Applier {
     return progress_.passed != saved_.passed || sources_.has_unsaved_changes();
   }
   bool is_owing() const { return sources_.is_owing(); }
+  bool needs_proof() const { return sources_.needs_proof(); }
   bool must_end_batch() const { return must_end_batch_; }
   // Between transactions.
   void save();
@@ -97,7 +104,7 @@ class Applier {
   const stream::TableStarts starts_;
   const stream::TableHistory history_;
   SourceWatch& sources_;
-  const Lsn held_at_;
+  const Hold hold_;
   stream::TimelineWatch* const timeline_;
   Lsn reached_{};      // By this stream, between transactions.
   Lsn confirmable_{};  // When the unsaved changes began.

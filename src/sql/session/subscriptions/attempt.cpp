@@ -9,7 +9,9 @@
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/list_change.h"
+#include "sql/session/subscriptions/proof.h"
 #include "sql/session/subscriptions/receiver.h"
+#include "sql/session/subscriptions/standing.h"
 #include "stream/remote_slot.h"
 #include "stream/resent.h"
 #include "stream/witness.h"
@@ -37,6 +39,7 @@ class FollowingAttempt {
       : session_(engine, std::move(subscription)) {}
 
   std::optional<Duration> run() try {
+    session_.commit([&] { resume_standing(session_); });
     discard_unfinished_copies(session_);
     if (subscription_.is_enabled_in(env_.engine.store.identifier())) {
       follow();
@@ -62,12 +65,16 @@ class FollowingAttempt {
     stream::Publisher publisher(route);
     stream::TimelineWatch timeline(publisher);
     check_copies(publisher, check_slot(publisher));
+    session_.begin();
+    take_missing_fingerprints(env_, subscription_, publisher, Past::kUnwatched);
+    session_.commit([] {});
     record_missing_sources(session_, publisher, starts_, sources_);
     judge_unawaited_change(session_, publisher, history_, progress_.passed);
     counter_ = "sync_error_count";
     copy_new_tables(session_, publisher, starts_, sources_, timeline);
     counter_ = "apply_error_count";
     stream::StreamFrom from = check_slot(publisher);
+    reopen_changed_tables(session_, publisher);
     require_no_doubts();
     SourceWatch sources = watch_sources(publisher);
     sources.start(publisher);
@@ -99,7 +106,7 @@ class FollowingAttempt {
 
   void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline, SourceWatch& sources) {
     session_.describe("applying changes");
-    Applier applier(session_, progress_, starts_, sources, history_, held_at_, &timeline);
+    Applier applier(session_, progress_, starts_, sources, history_, hold_, &timeline);
     for (const auto& [oid, relation] : relations_) {
       applier.take(relation);
     }
@@ -116,14 +123,14 @@ class FollowingAttempt {
 
   SourceWatch watch_sources(stream::Publisher& publisher) {
     session_.begin();
-    take_missing_fingerprints(env_, subscription_, publisher);
+    take_missing_fingerprints(env_, subscription_, publisher, Past::kVouchedFor);
     Fingerprints fingerprints;
     session_.commit([&] {
       const txn::View view = env_.transaction.newest_view();
       sources_ = stream::read_sources(view, subscription_);
       fingerprints = find_fingerprints(env_.engine, view, subscription_);
     });
-    return SourceWatch(session_, sources_, std::move(fingerprints), doubts_);
+    return SourceWatch(session_, sources_, std::move(fingerprints), doubts_, starts_);
   }
 
   void require_no_doubts() {
@@ -132,8 +139,10 @@ class FollowingAttempt {
       newest = env_.catalogs.newest_catalog();
       doubts_ = find_doubts(env_.transaction.newest_view(), *newest, subscription_);
     });
-    held_at_ = env_.engine.subscribers->status_of(subscription_.oid).held_at;
-    if (!doubts_.empty() && held_at_ == Lsn{}) {
+    const Status status = env_.engine.subscribers->status_of(subscription_.oid);
+    session_.update_status([&](Status& own) { own.has_met_doubts &= !doubts_.empty(); });
+    hold_ = {status.held_at, status.held_at != Lsn{} && !status.is_held_for_proof};
+    if (!doubts_.empty() && !hold_.passes_stops) {
       is_streaming_ = true;  // No other host would do better.
       throw stop_for(doubts_, *newest, subscription_);
     }
@@ -225,14 +234,23 @@ class FollowingAttempt {
   // The log gets each error once, and without its detail or inner context, which may show a row.
   std::optional<Duration> report(const SqlError& error) {
     env_.block.fail();
+    if (error.state == sqlstate::kObjectInUse && !is_streaming_ &&
+        Clock::now() < env_.engine.subscribers->status_of(subscription_.oid).awaits_slot_until) {
+      return kFirstRetryPause;
+    }
     // A later host may be one that could never serve, so its errors are not final.
     const bool blames_host = !is_streaming_ && (tries_later_host_ || may_pass_by_itself(error));
     bool is_repeated = false;
+    bool is_known_doubt = false;
     int earlier_failures = 0;
     session_.update_status([&](Status& status) {
       is_repeated = status.error && status.error->message == error.message &&
                     status.failed_commit == failed_commit_;
+      is_known_doubt = is_stop_for_doubts(error) && (std::exchange(status.has_met_doubts, true) ||
+                                                     status.was_stopped.value_or(false));
+      status.was_stopped = false;
       status.error = error;
+      status.failed_revision = subscription_.revision;
       status.is_backlog_refused = is_streaming_ && error.state == sqlstate::kUndefinedObject;
       status.failed_commit = failed_commit_;
       status.failed_at = types::current_timestamp();
@@ -250,16 +268,25 @@ class FollowingAttempt {
       spdlog::error("subscription \"{}\" has stopped: {}",
                     absl::Utf8SafeCEscape(subscription_.name), line);
     }
-    if (!subscription_.disable_on_error || blames_host || may_pass_by_itself(error)) {
-      return kFirstRetryPause * (1 << earlier_failures);
+    // The comparison that would lift a doubt needs it enabled.
+    const bool disables = subscription_.disable_on_error && !blames_host && !is_known_doubt &&
+                          !may_pass_by_itself(error);
+    if (disables || !error.is_cancel()) {  // That may have been of a wait for this very lock.
+      session_.commit([&] {
+        keep_standing(session_);
+        if (disables) {
+          disable();
+        }
+      });
     }
-    session_.commit([&] {
-      catalog::Subscription disabled =
-          *env_.catalogs.newest_catalog()->find_subscription(subscription_.oid);
-      disabled.enabled = false;
-      catalog::write_shape(env_.catalogs, disabled);
-    });
-    return kFirstRetryPause * (1 << earlier_failures);  // That one discards an unfinished copy.
+    return kFirstRetryPause * (1 << earlier_failures);  // Even then, to discard an unfinished copy.
+  }
+
+  void disable() {
+    catalog::Subscription disabled =
+        *env_.catalogs.newest_catalog()->find_subscription(subscription_.oid);
+    disabled.enabled = false;
+    catalog::write_shape(env_.catalogs, disabled);
   }
 
   SubscriberSession session_;
@@ -270,7 +297,7 @@ class FollowingAttempt {
   stream::TableHistory history_;
   stream::TableSources sources_;
   stream::Doubts doubts_;
-  Lsn held_at_{};
+  Hold hold_;
   bool tries_later_host_ = false;
   bool is_streaming_ = false;
   stream::DescribedRelations relations_;

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "catalog/partitions.h"
-#include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/subscriptions/formulas.h"
@@ -77,7 +76,7 @@ void ColumnSources::admit(const std::string& name, std::uint16_t number, bool go
     if (const auto there = kept().look.columns.find(number); number > kept().last_known_column &&
                                                              there != kept().look.columns.end() &&
                                                              !there->second.is_generated) {
-      require_same_default(*position, there->second.in_old_rows);
+      judge_default(*position, there->second.in_old_rows);
     }
     source_.identify(table_, name, number);
   }
@@ -109,8 +108,9 @@ void ColumnSources::note_defaults(const stream::input::Relation& remote,
             0) {
       continue;
     }
-    if (std::set<std::string>& given = kept().given_defaults[position];
-        given.size() < kEnoughToDiffer) {
+    const auto [noted, is_new] = kept().given_defaults.try_emplace(position);
+    if (std::set<std::string>& given = noted->second;
+        is_new || (!given.empty() && given.size() < kEnoughToDiffer)) {
       std::string packed;
       types::pack_value(row[position], packed);
       given.insert(std::move(packed));
@@ -161,8 +161,8 @@ void ColumnSources::follow_own_types() {
         std::ranges::any_of(types::find_cast(was, column.type.id, types::CastContext::kExplicit)
                                 .value_or(types::CastPlan()),
                             depends_on_session)) {
-      throw Doubt(fmt::format(R"(column "{}" has been converted here by a session's time zone)",
-                              column.name));
+      kept().unprove(fmt::format(R"(column "{}" has been converted here by a session's time zone)",
+                                 column.name));
     }
   }
 }
@@ -171,7 +171,7 @@ void ColumnSources::match_new_columns(bool goes_by_number) {
   std::erase_if(kept().added_columns, [&](const auto& added) {
     const auto position = table_.find_column(added.first);
     if (position) {
-      require_same_default(*position, added.second);
+      judge_default(*position, added.second);
     }
     return position.has_value();
   });
@@ -202,32 +202,13 @@ void ColumnSources::require_same_numbers() const {
 }
 
 // Rows that lack the column have the shape's value, or NULL, whatever has been stored in them
-// since. If none can lack it, they were written anew, all with the same one unless it is volatile
-// or was generated. So the first row stands for them.
-void ColumnSources::add_values_of_old_rows(const catalog::Table& part, const std::string& column,
-                                           std::set<std::string>& packed) {
-  const catalog::ColumnPosition position = part.find_column(column).value();
-  const catalog::Column& own = part.columns[position];
-  if (own.missing_value || own.added_in != 0) {
-    std::string null;
-    types::pack_value(types::Value::null(), null);
-    packed.insert(own.missing_value.value_or(null));
-    return;
-  }
-  const txn::View view = session_.env().transaction.newest_view();
-  const std::array positions{position};
-  if (ddl::RowCursor rows(view, part, positions); rows.next()) {
-    std::string first;
-    types::pack_value(rows.decode()[position], first);
-    packed.insert(std::move(first));
-  }
-}
-
-void ColumnSources::require_same_default(catalog::ColumnPosition position,
-                                         const std::optional<std::string>& in_old_rows) {
+// since. If none can lack it, they were written anew, with values that the shape does not tell.
+void ColumnSources::judge_default(catalog::ColumnPosition position,
+                                  const std::optional<std::string>& in_old_rows) {
   const catalog::Column& column = table_.columns[position];
-  std::set<std::string> ours = std::move(kept().given_defaults[position]);
-  kept().given_defaults.erase(position);
+  auto given = kept().given_defaults.extract(position);
+  bool is_known = !given || !given.mapped().empty();
+  std::set<std::string> ours = given ? std::move(given.mapped()) : std::set<std::string>();
   if (const std::optional<std::string> formula = given_as(SourceChange::kAsFormula, in_old_rows)) {
     if (!is_same_formula(*formula, column, table_, catalog_)) {
       throw Doubt(generated_otherwise(column.name, *formula));
@@ -246,21 +227,25 @@ void ColumnSources::require_same_default(catalog::ColumnPosition position,
       continue;
     }
     has_rows = true;
-    add_values_of_old_rows(*now, column.name, ours);
+    const catalog::Column& own = now->columns[now->find_column(column.name).value()];
+    is_known &= own.missing_value || own.added_in != 0;
+    std::string null;
+    types::pack_value(types::Value::null(), null);
+    ours.insert(own.missing_value.value_or(null));
   }
   if (has_rows && column.is_generated()) {
     throw Doubt(fmt::format(R"(new column "{}" is generated here, and not there)", column.name));
   }
   bool is_same = true;
   session_.work_on(table_.oid, [&] {
-    is_same = !has_rows || std::ranges::all_of(ours, [&](const std::string& packed) {
-      return is_packed_form_of(in_old_rows, packed, column.type,
-                               types::as_in_a_stream(session_.parsing()));
-    });
+    is_same = !has_rows || (is_known && std::ranges::all_of(ours, [&](const std::string& packed) {
+                              return is_packed_form_of(in_old_rows, packed, column.type,
+                                                       types::as_in_a_stream(session_.parsing()));
+                            }));
   });
   if (!is_same) {
-    throw Doubt(
-        fmt::format(R"(its old rows have got another default for "{}" there)", column.name));
+    kept().unprove(
+        fmt::format(R"(its old rows may have got another default for "{}" there)", column.name));
   }
 }
 

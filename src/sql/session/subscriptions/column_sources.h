@@ -8,8 +8,8 @@
 
 namespace baton::sql::subscriptions {
 
-// These throw 55000 if a name has passed to another column on one side only, and Doubt if old rows
-// have got another default here than there.
+// These throw 55000 if a name has passed to another column on one side only, and Doubt if a column
+// would be computed otherwise here.
 class ColumnSources {
  public:
   // A table may have no fingerprint yet.
@@ -30,8 +30,8 @@ class ColumnSources {
   void follow_name(const stream::input::ColumnName& column);
   // For a marker of a column that has been added there.
   void follow_addition(const catalog::SourceChange& change);
-  // Call when the table may have changed here. Throws Doubt if a column's values have been
-  // converted in a way that depends on the session, as on its time zone.
+  // Call when the table may have changed here. A conversion that depends on the session, as on its
+  // time zone, makes it unproven.
   void follow_own_types();
   // Gives new columns here their namesakes in the fingerprint, which the stream has reached.
   void match_new_columns(bool goes_by_number);
@@ -42,10 +42,8 @@ class ColumnSources {
   // Only for a table that has a fingerprint.
   Fingerprint& kept() const;
   SqlError name_was_taken(const std::string& column) const;
-  void add_values_of_old_rows(const catalog::Table& part, const std::string& column,
-                              std::set<std::string>& packed);
-  void require_same_default(catalog::ColumnPosition position,
-                            const std::optional<std::string>& in_old_rows);
+  void judge_default(catalog::ColumnPosition position,
+                     const std::optional<std::string>& in_old_rows);
 
   SubscriberSession& session_;
   const catalog::Catalog& catalog_;

@@ -3,20 +3,19 @@
 #include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
-#include <set>
-
 #include "catalog/partitions.h"
 #include "catalog/row_reader.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
-#include "stream/remote_slot.h"
+#include "stream/remote_members.h"
 #include "txn/scan.h"
 #include "types/likeness.h"
 #include "types/ordering.h"
-#include "types/row_list.h"
 
 namespace baton::sql::subscriptions {
 namespace {
+
+constexpr Duration kPauseWhileHeld = std::chrono::milliseconds(20);
 
 // Of a set of rows, in any order.
 struct RowsDigest {
@@ -35,7 +34,7 @@ struct ComparedTable {
   std::vector<catalog::ColumnPosition> positions;
   RowsDigest theirs;
   RowsDigest ours;
-  std::vector<std::uint32_t> their_types;
+  std::vector<types::Type> their_types;
   std::atomic<bool> has_misfits = false;  // A column here cannot hold one of their values as it is.
   std::atomic<bool> was_rewritten = false;  // So this snapshot says nothing of it.
 };
@@ -74,129 +73,30 @@ class RowHasher {
   std::uint64_t sum_ = 0;
 };
 
-class SubscriptionComparison {
+// Reads both sides of some tables.
+class TableDigests {
  public:
-  SubscriptionComparison(Engine& engine, catalog::Subscription subscription)
-      : engine_(engine),
-        subscription_(std::move(subscription)),
-        publisher_(stream::Publisher::route_to(subscription_.connection, subscription_.name)),
-        transaction_(engine.store, "the comparison of " + subscription_.name),
-        view_(take_snapshots()) {}
+  TableDigests(const catalog::Subscription& subscription, const catalog::Catalog& catalog,
+               const txn::View& view, const stream::SnapshotSlot& slot)
+      : subscription_(subscription), catalog_(catalog), view_(view), slot_(slot) {}
 
-  // Compares the tables that are not yet `done`, and adds them to those. Returns one that needs a
-  // later snapshot, if any does.
-  std::optional<stream::RemoteTable> run(std::set<Oid>& done, types::RowList& rows) {
-    const stream::Publisher::Route route = publisher_.route_for_copies();
-    stream::Publisher keeper(route);
-    slot_.snapshot = stream::take_over_snapshot(keeper, slot_.snapshot);
-    stream::drop_remote_slot(publisher_, slot_.name);  // It would keep hours of log.
-    run_readers(engine_, subscription_, route, plan(stream::Publisher(route), done));
-    std::optional<stream::RemoteTable> rewritten;
-    for (const auto& [oid, each] : tables_) {
-      if (each.was_rewritten) {
-        rewritten = each.remote;
-        continue;
-      }
-      done.insert(oid);
-      rows.add(types::Value::of_int(oid));
-      rows.add(types::Value::of_int(each.theirs.rows));
-      rows.add(types::Value::of_int(each.ours.rows));
-      rows.add(types::Value::of_bool(each.is_equal()));
-    }
-    lift_doubts();
-    return rewritten;
-  }
+  std::map<Oid, ComparedTable>& tables() { return tables_; }
 
- private:
-  // Unless another comparison has taken the subscription further meanwhile.
-  void lift_doubts() {
-    const stream::Doubts doubts = find_doubts(view_, *catalog_, subscription_);
-    if (doubts.empty()) {
-      return;
-    }
-    const Lsn applied = stream::read_progress(view_, subscription_).applied;
-    SubscriberSession session(engine_, subscription_);
-    txn::Transaction& transaction = session.env().transaction;
-    session.begin();
-    transaction.lock_table(subscription_.oid, txn::TableLock::kExclusive);
-    session.commit([&] {
-      if (stream::read_progress(transaction.newest_view(), subscription_).applied != applied) {
-        return;
-      }
-      for (const auto& [oid, each] : tables_) {
-        if (doubts.contains(oid) && !each.was_rewritten && each.is_equal()) {
-          adopt_source(session.env(), subscription_, oid, each.origin);
-        }
-      }
-      engine_.subscribers->restart(subscription_.oid);
-    });
-  }
-
-  void hold_at(Lsn position) {
-    engine_.subscribers->update(subscription_.oid,
-                                [&](Status& status) { status.held_at = position; });
-    engine_.subscribers->restart(subscription_.oid);
-  }
-
-  // The lock keeps the subscription from passing the position before it is known.
-  txn::View take_snapshots() {
-    transaction_.begin(txn::Isolation::kReadCommitted);
-    transaction_.lock_table(subscription_.oid, txn::TableLock::kExclusive);
-    if (engine_.subscribers->status_of(subscription_.oid).held_at != Lsn{}) {
-      throw SqlError(sqlstate::kObjectInUse, "another comparison of \"{}\" is starting",
-                     subscription_.name);
-    }
-    require_following(transaction_.newest_view());
-    slot_ = stream::create_snapshot_slot(publisher_);
-    const absl::Cleanup release = [&] { hold_at({}); };
-    hold_at(slot_.position);
-    transaction_.commit();
-    transaction_.begin(txn::Isolation::kReadCommitted);
-    for (;; runtime::sleep_for(std::chrono::milliseconds(20), runtime::Interruptible::kYes)) {
-      txn::View view = transaction_.begin_statement(txn::Transaction::Intent::kRead);
-      require_following(view);
-      if (stream::read_progress(view, subscription_).passed >= slot_.position) {
-        return view;
-      }
-    }
-  }
-
-  void require_following(const txn::View& view) {
-    catalog_ = engine_.catalogs.committed(view);
-    const catalog::Subscription* now = catalog_->find_subscription(subscription_.oid);
-    const Status status = engine_.subscribers->status_of(subscription_.oid);
-    if (now == nullptr || now->revision != subscription_.revision ||
-        !now->is_enabled_in(engine_.store.identifier()) ||
-        (status.error && !may_pass_by_itself(*status.error) &&
-         !lets_comparison_pass(*status.error)) ||
-        std::ranges::any_of(stream::read_table_starts(view, *now),
-                            [](const auto& each) { return each.second == stream::kAwaitsCopy; })) {
-      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                     "subscription \"{}\" is not following its publisher", subscription_.name)
-          .with_hint("See baton_subscriptions.");
-    }
-  }
-
-  std::vector<ReadingJob> plan(stream::Publisher publisher, const std::set<Oid>& done) {
+  std::vector<ReadingJob> plan(stream::Publisher publisher, absl::FunctionRef<bool(Oid)> wanted) {
     constexpr std::size_t kMostOwnRanges = 64;
-    for (const stream::RemoteTable& remote :
-         stream::list_remote_tables(publisher, subscription_.publications)) {
-      SubscriberSession::find_target(*catalog_, remote.schema, remote.name);
-    }
     std::vector<ReadingJob> jobs;
-    auto matched = match_tables(publisher, subscription_, *catalog_,
-                                [&](Oid table) { return !done.contains(table); });
+    auto matched = match_tables(publisher, subscription_, catalog_, wanted);
     const stream::SourceLook look = look_at_matched(publisher, subscription_, matched, slot_);
     for (auto& [oid, remote] : matched) {
       ComparedTable& each = tables_[oid];
-      each.table = &catalog_->table(oid);
+      each.table = &catalog_.table(oid);
       each.origin = origin_at(
-          look, *catalog_, *each.table,
+          look, catalog_, *each.table,
           remote.as_source_of(*each.table, slot_.position, stream::TableSource::Basis::kKnown));
       each.their_types = stream::complete_columns(publisher, remote, [&](const std::string& name) {
         return each.table->find_column(name).has_value();
       });
-      each.positions = positions_of(*catalog_, *each.table, remote);
+      each.positions = positions_of(catalog_, *each.table, remote);
       each.remote = std::move(remote);
       for (const std::string& range :
            stream::cut_into_ranges(publisher, each.remote, slot_.snapshot)) {
@@ -206,7 +106,7 @@ class SubscriptionComparison {
           session.env().block.fail();  // Nothing that a check has written is to stay.
         });
       }
-      for (const catalog::Table* member : catalog::family_of(*catalog_, *each.table)) {
+      for (const catalog::Table* member : catalog::family_of(catalog_, *each.table)) {
         const std::vector<std::string> cuts = view_.of(member->tree).cut_range({}, kMostOwnRanges);
         for (std::size_t i = 0; i <= cuts.size(); ++i) {
           jobs.emplace_back([this, &each, member, lower = i > 0 ? cuts[i - 1] : "",
@@ -220,6 +120,7 @@ class SubscriptionComparison {
     return jobs;
   }
 
+ private:
   void read_theirs(SubscriberSession& session, stream::Publisher& publisher, ComparedTable& each,
                    const std::string& range) const {
     session.describe("comparing", each.table->oid);
@@ -262,7 +163,7 @@ class SubscriptionComparison {
         type.id == types::TypeId::kBpchar && types::without_padding(value) == text.as_bytes();
     if (!is_only_padded &&
         !types::read_alike(text.as_bytes(), types::to_text(value, type.id, context),
-                           types::TypeId{each.their_types[column]}, context)) {
+                           each.their_types[column].id, context)) {
       each.has_misfits = true;
     }
     return value;
@@ -286,56 +187,119 @@ class SubscriptionComparison {
     }
   }
 
-  Engine& engine_;
-  const catalog::Subscription subscription_;
-  stream::Publisher publisher_;
-  stream::SnapshotSlot slot_;
-  txn::Transaction transaction_;
-  catalog::CatalogPtr catalog_;
-  const txn::View view_;
+  const catalog::Subscription& subscription_;
+  const catalog::Catalog& catalog_;
+  const txn::View& view_;
+  const stream::SnapshotSlot& slot_;
   std::map<Oid, ComparedTable> tables_;
 };
 
-// Each round has fewer tables to read, and so less time for one to be truncated before its turn.
-void compare_in_rounds(Engine& engine, const catalog::Subscription& subscription,
-                       types::RowList& rows) {
-  constexpr int kMostRounds = 10;
-  std::set<Oid> done;
-  for (int round = 1;
-       const auto left = SubscriptionComparison(engine, subscription).run(done, rows); ++round) {
-    if (round == kMostRounds) {
-      throw stream::TableRewritten(*left);
-    }
-  }
-}
-
-void compare_subscription(Environment& env, std::string_view name, types::RowList& rows) {
-  env.require_superuser("compare a subscription");
-  env.block.require_writable("baton_compare_subscription()");
-  env.block.require_alone("baton_compare_subscription()");  // It might wait for its own locks.
-  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
-  for (const catalog::Subscription& subscription : newest->subscriptions()) {
-    if (subscription.name == name) {
-      return compare_in_rounds(env.engine, subscription, rows);
-    }
-  }
-  throw SqlError(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", name);
-}
-
 }  // namespace
 
-void add_comparison_function(types::Registry& registry) {
-  using enum types::TypeId;
-  registry
-      .set_function("baton_compare_subscription", {kName}, kRecord,
-                    types::list_opener([](types::Row row, types::RowList& rows) {
-                      compare_subscription(env_of(row.call), row[0].as_bytes(), rows);
-                    }))
-      .with_columns({{"relation", kRegClass},
-                     {"publisher_rows", kInt8},
-                     {"subscriber_rows", kInt8},
-                     {"is_equal", kBool}})
-      .varying();
+stream::Publisher::Route route_for(Engine& engine, const catalog::Subscription& subscription) {
+  return stream::Publisher::route_to(
+      subscription.connection, subscription.name,
+      engine.subscribers->status_of(subscription.oid).hosts_passed_over);
+}
+
+Comparison::Comparison(Engine& engine, catalog::Subscription subscription, Purpose purpose)
+    : engine_(engine),
+      subscription_(std::move(subscription)),
+      purpose_(purpose),
+      publisher_(route_for(engine, subscription_)),
+      transaction_(engine.store, "the comparison of " + subscription_.name),
+      view_(take_snapshots()) {}
+
+std::map<Oid, Comparison::Verdict> Comparison::run(absl::FunctionRef<bool(Oid)> wanted) {
+  constexpr std::size_t kReadersForAProof = 2;
+  const stream::Publisher::Route route = publisher_.route_for_copies();
+  stream::Publisher keeper(route);
+  slot_.snapshot = stream::take_over_snapshot(keeper, slot_.snapshot);
+  stream::drop_remote_slot(publisher_, slot_.name);  // It would keep hours of log.
+  if (purpose_ == Purpose::kOperator) {
+    for (const stream::RemoteTable& remote :
+         stream::list_remote_tables(publisher_, subscription_.publications)) {
+      SubscriberSession::find_target(*catalog_, remote.schema, remote.name);
+    }
+  }
+  TableDigests digests(subscription_, *catalog_, view_, slot_);
+  const std::vector<ReadingJob> jobs = digests.plan(stream::Publisher(route), wanted);
+  run_readers(engine_, subscription_, route, jobs,
+              purpose_ == Purpose::kProof ? kReadersForAProof : SIZE_MAX);
+  std::map<Oid, Verdict> verdicts;
+  for (auto& [oid, each] : digests.tables()) {
+    verdicts[oid] = {std::move(each.origin), std::move(each.remote), each.theirs.rows,
+                     each.ours.rows,         each.is_equal(),        each.was_rewritten};
+  }
+  return verdicts;
+}
+
+void Comparison::hold_at(Lsn position) {
+  engine_.subscribers->update(subscription_.oid, [&](Status& status) {
+    status.held_at = position;
+    status.is_held_for_proof = purpose_ == Purpose::kProof;
+  });
+  engine_.subscribers->restart_quietly(subscription_.oid);
+}
+
+// A proof gives way to the operator.
+void Comparison::lock_unheld() {
+  for (;; runtime::sleep_for(kPauseWhileHeld, runtime::Interruptible::kYes)) {
+    transaction_.begin(txn::Isolation::kReadCommitted);
+    transaction_.lock_table(subscription_.oid, txn::TableLock::kExclusive);
+    const Status status = engine_.subscribers->status_of(subscription_.oid);
+    if (status.held_at == Lsn{}) {
+      return;
+    }
+    if (!status.is_held_for_proof) {
+      throw SqlError(sqlstate::kObjectInUse, "another comparison of \"{}\" is starting",
+                     subscription_.name);
+    }
+    engine_.subscribers->cancel_proof(subscription_.oid);
+    transaction_.commit();
+  }
+}
+
+// The lock keeps the subscription from passing the position before it is known. PostgreSQL makes a
+// slot only once its open transactions have ended, so a proof first waits for those without it.
+txn::View Comparison::take_snapshots() {
+  if (purpose_ == Purpose::kProof) {
+    stream::position_after_earlier_writers(publisher_);
+  }
+  lock_unheld();
+  require_following(transaction_.newest_view());
+  slot_ = stream::create_snapshot_slot(publisher_);
+  const absl::Cleanup release = [&] { hold_at({}); };
+  hold_at(slot_.position);
+  transaction_.commit();
+  transaction_.begin(txn::Isolation::kReadCommitted);
+  for (;; runtime::sleep_for(kPauseWhileHeld, runtime::Interruptible::kYes)) {
+    txn::View view = transaction_.begin_statement(txn::Transaction::Intent::kRead);
+    require_following(view);
+    const stream::Progress progress = stream::read_progress(view, subscription_);
+    if (progress.applied > slot_.position) {  // It has more than a lagging replica's snapshot.
+      throw stream::replica_is_behind();
+    }
+    if (progress.passed >= slot_.position) {
+      return view;
+    }
+  }
+}
+
+void Comparison::require_following(const txn::View& view) {
+  catalog_ = engine_.catalogs.committed(view);
+  const catalog::Subscription* now = catalog_->find_subscription(subscription_.oid);
+  const Status status = engine_.subscribers->status_of(subscription_.oid);
+  if (now == nullptr || now->revision != subscription_.revision ||
+      !now->is_enabled_in(engine_.store.identifier()) ||
+      (status.error && !may_pass_by_itself(*status.error) &&
+       (purpose_ == Purpose::kProof || !lets_comparison_pass(*status.error))) ||
+      std::ranges::any_of(stream::read_table_starts(view, *now),
+                          [](const auto& each) { return each.second == stream::kAwaitsCopy; })) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "subscription \"{}\" is not following its publisher", subscription_.name)
+        .with_hint("See baton_subscriptions.");
+  }
 }
 
 }  // namespace baton::sql::subscriptions

@@ -56,6 +56,20 @@ void require_copy_can_follow(const catalog::Catalog& catalog,
 
 }  // namespace
 
+bool may_get_own_rows(const catalog::Catalog& catalog, const catalog::Subscription& subscription,
+                      Oid oid) {
+  const catalog::Table* table = catalog.find_table(oid);
+  const auto is_published = [](const catalog::Table* each) { return !each->listings.empty(); };
+  return !subscription.any_origin && table != nullptr &&
+         std::ranges::any_of(relatives_of(catalog, *table), is_published);
+}
+
+void require_only_feed(Environment& env, const catalog::Subscription& subscription,
+                       const catalog::Table& table) {
+  require_no_other_feed(env, subscription, table, sqlstate::kObjectInUse,
+                        "Mend its rows by hand, and use keep_rows.");
+}
+
 void prepare_to_copy_again(Environment& env, const catalog::Subscription& subscription,
                            stream::Publisher& publisher, const stream::TableSources& listed,
                            Wishes& wishes) {
@@ -112,40 +126,53 @@ void await_own_rows_delivered(Environment& env, const catalog::Subscription& sub
   }
 }
 
+bool hold_own_rows(Environment& env, const catalog::Subscription& subscription,
+                   const std::set<Oid>& tables) {
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  std::vector<const catalog::Table*> held;
+  for (const Oid table : tables) {
+    if (may_get_own_rows(*newest, subscription, table)) {
+      std::ranges::copy(catalog::family_of(*newest, newest->table(table)),
+                        std::back_inserter(held));
+    }
+  }
+  if (held.empty()) {
+    return false;
+  }
+  await_own_rows_delivered(env, subscription);  // So a consumer that is away holds up no writer.
+  for (const catalog::Table* table : held) {
+    env.transaction.lock_table(table->oid, txn::TableLock::kShare);
+  }
+  await_own_rows_delivered(env, subscription);
+  return true;
+}
+
 OwnRowsGuard::OwnRowsGuard(Environment& env, const catalog::Subscription& subscription,
                            const stream::TableSources& tables,
                            absl::FunctionRef<void()> take_snapshot) {
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
-  const auto is_published = [](const catalog::Table* each) { return !each->listings.empty(); };
-  std::vector<const catalog::Table*> held;
+  std::set<Oid> emptied;
   for (const auto& [oid, source] : tables) {
-    const catalog::Table* table = newest->find_table(oid);
-    if (subscription.any_origin || table == nullptr ||
-        std::ranges::none_of(relatives_of(*newest, *table), is_published)) {
+    if (!may_get_own_rows(*newest, subscription, oid)) {
       continue;
     }
+    const catalog::Table& table = newest->table(oid);
     // A table that is only listed has not been emptied, and its source is assumed.
     const bool was_emptied = source.basis == stream::TableSource::Basis::kKnown;
     if (was_emptied) {
-      std::ranges::copy(catalog::family_of(*newest, *table), std::back_inserter(held));
+      emptied.insert(oid);
     } else {
-      std::ranges::transform(relatives_of(*newest, *table), std::back_inserter(watched_[oid]),
+      std::ranges::transform(relatives_of(*newest, table), std::back_inserter(watched_[oid]),
                              &catalog::Table::oid);
     }
-    if (was_emptied || table->primary_key() == nullptr) {
+    if (was_emptied || table.declared_primary_key() == nullptr) {
       exposed_.insert(oid);
     }
   }
   if (!watched_.empty()) {
     removals_.emplace(env.engine.store);
   }
-  if (!held.empty()) {
-    await_own_rows_delivered(env, subscription);  // So a consumer that is away holds up no writer.
-    for (const catalog::Table* table : held) {
-      env.transaction.lock_table(table->oid, txn::TableLock::kShare);
-    }
-    await_own_rows_delivered(env, subscription);
-  }
+  hold_own_rows(env, subscription, emptied);
   take_snapshot();
   std::erase_if(exposed_, [&](Oid table) { return !has_rows_from(env, table, {table}); });
   // What is written to an empty table from here on is not in the snapshot.

@@ -24,10 +24,24 @@ void prepare_to_copy_again(Environment& env, const catalog::Subscription& subscr
                            stream::Publisher& publisher, const stream::TableSources& listed,
                            Wishes& wishes);
 
-// Call once they are emptied, and so locked. With origin = none, rows that were written here come
-// back only in the copy, so the publisher must have them by then. This waits some seconds for every
-// slot here to pass them, and otherwise throws 55000.
+// Throws 55006 if emptying the table would take another subscription's rows.
+void require_only_feed(Environment& env, const catalog::Subscription& subscription,
+                       const catalog::Table& table);
+
+// Whether the publisher may have rows of the table from here, whose changes it does not send back.
+bool may_get_own_rows(const catalog::Catalog& catalog, const catalog::Subscription& subscription,
+                      catalog::Oid oid);
+
+// With origin = none, rows that were written here come back only in the copy, so the publisher must
+// have them by then. This waits some seconds for every slot here to pass them, and otherwise throws
+// 55000. It proves that only while the tables are locked.
 void await_own_rows_delivered(Environment& env, const catalog::Subscription& subscription);
+
+// Call before the snapshot for a copy that takes the place of the tables' rows. Returns whether
+// rows that are written here come back in it. They have then been delivered, and the tables take no
+// more until the caller's transaction ends, which must be the one that copies.
+bool hold_own_rows(Environment& env, const catalog::Subscription& subscription,
+                   const std::set<catalog::Oid>& tables);
 
 // With origin = none, the publisher may have rows from here, whose later changes it never sends
 // back. This tells whether a copy may bring such rows back unnoticed.

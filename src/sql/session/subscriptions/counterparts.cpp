@@ -31,11 +31,16 @@ void note_own_labels(Fingerprint& fingerprint, const catalog::Catalog& catalog,
 void forget_partitions_only_we_had(Fingerprint& fingerprint, const catalog::Catalog& catalog) {
   std::erase_if(fingerprint.partitions, [&](const auto& each) {
     const Fingerprint::Partition& known = each.second;
-    return !fingerprint.is_marked && !fingerprint.is_pending() && !known.has_left_there &&
-           has_left_here(catalog, each.first, known) &&
-           std::ranges::none_of(fingerprint.look.parts, [&](const auto& part) {
-             return part.second.schema == known.schema && part.second.name == known.name;
-           });
+    const bool is_forgotten =
+        !fingerprint.is_marked && !fingerprint.is_pending() && !known.has_left_there &&
+        has_left_here(catalog, each.first, known) &&
+        std::ranges::none_of(fingerprint.look.parts, [&](const auto& part) {
+          return part.second.schema == known.schema && part.second.name == known.name;
+        });
+    if (is_forgotten) {
+      fingerprint.unprove(left_here(known));
+    }
+    return is_forgotten;
   });
 }
 
@@ -98,9 +103,14 @@ void note_own_side(Fingerprint& fingerprint, const catalog::Catalog& catalog,
       fingerprint.generated_columns.insert(position);
     }
   }
-  if (fingerprint.look.is_partitioned) {
-    forget_partitions_only_we_had(fingerprint, catalog);
-    note_own_partitions(fingerprint, catalog, table);
+  forget_partitions_only_we_had(fingerprint, catalog);
+  note_own_partitions(fingerprint, catalog, table);
+  if (std::string reason = find_rewritten_here(fingerprint, catalog); !reason.empty()) {
+    fingerprint.unprove(std::move(reason));
+  }
+  fingerprint.own_trees.clear();
+  for (const catalog::Table* member : catalog::family_of(catalog, table)) {
+    fingerprint.own_trees[member->oid] = member->tree;
   }
 }
 
@@ -134,13 +144,45 @@ void note_renamed_labels(Fingerprint& fingerprint, const catalog::Catalog& catal
 }
 
 // The oldest comes first, since a successor may have its name.
-bool note_departure(Fingerprint& fingerprint, const std::string& schema, const std::string& name) {
-  for (auto& [oid, known] : fingerprint.partitions) {
-    if (known.schema == schema && known.name == name && !known.has_left_there) {
-      return known.has_left_there = true;
+void note_departure(Fingerprint& fingerprint, const std::string& schema, const std::string& name,
+                    bool may_have_rows) {
+  const auto own = std::ranges::find_if(fingerprint.partitions, [&](const auto& each) {
+    return each.second.schema == schema && each.second.name == name && !each.second.has_left_there;
+  });
+  if (own != fingerprint.partitions.end()) {
+    own->second.has_left_there = true;
+  }
+  if (may_have_rows) {
+    fingerprint.unprove(fmt::format(R"(partition "{}" has left it there)", name));
+  }
+}
+
+std::string find_rewritten_here(const Fingerprint& fingerprint, const catalog::Catalog& catalog) {
+  for (const auto& [oid, tree] : fingerprint.own_trees) {
+    if (const catalog::Table* table = catalog.find_table(oid);
+        table != nullptr && table->tree != tree) {
+      return fmt::format(R"("{}" has been rewritten or emptied here)", table->name);
     }
   }
-  return false;
+  return {};
+}
+
+void note_emptied(Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                  std::span<const Oid> tables) {
+  for (const Oid oid : tables) {
+    if (const catalog::Table* table = catalog.find_table(oid)) {
+      for (const catalog::Table* member : catalog::family_of(catalog, *table)) {
+        if (const auto known = fingerprint.own_trees.find(member->oid);
+            known != fingerprint.own_trees.end()) {
+          known->second = member->tree;
+        }
+      }
+    }
+  }
+}
+
+std::string left_here(const Fingerprint::Partition& known) {
+  return fmt::format(R"(partition "{}" has left it here)", known.name);
 }
 
 std::optional<SqlError> find_owed(const Fingerprint& fingerprint, const catalog::Catalog& catalog,
@@ -181,8 +223,9 @@ void forget_what_was_owed(Fingerprint& fingerprint) {
       }
     }
   }
-  std::erase_if(fingerprint.partitions,
-                [&](const auto& each) { return gone.contains(each.first); });
+  for (const Oid partition : gone) {
+    fingerprint.unprove(left_here(fingerprint.partitions.extract(partition).mapped()));
+  }
 }
 
 }  // namespace baton::sql::subscriptions

@@ -9,7 +9,7 @@
 
 namespace baton::sql::subscriptions {
 
-// The table may differ from the publisher's, and no change here could mend that. It never leaves
+// Going on could store a wrong row, and no change here could prevent that. It never leaves
 // the SourceWatch, which has it stored (doubts.h).
 struct Doubt : std::exception {
   explicit Doubt(std::string why) : reason(std::move(why)) {}
@@ -38,8 +38,20 @@ Oid find_counterpart(const Fingerprint& fingerprint, const catalog::Catalog& cat
 void note_renamed_labels(Fingerprint& fingerprint, const catalog::Catalog& catalog,
                          const std::string& type_name,
                          const std::map<std::string, std::string>& new_texts);
-// Returns false if no partition here stands for it.
-bool note_departure(Fingerprint& fingerprint, const std::string& schema, const std::string& name);
+// For a partition that has left the table there. Its namesake here must leave too, but may have
+// other bounds.
+void note_departure(Fingerprint& fingerprint, const std::string& schema, const std::string& name,
+                    bool may_have_rows);
+// The reason to compare the table if it, or a partition, has been rewritten or emptied here since
+// it was last seen. Otherwise nothing.
+std::string find_rewritten_here(const Fingerprint& fingerprint, const catalog::Catalog& catalog);
+// For tables that the subscription itself has emptied, with their partitions.
+void note_emptied(Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                  std::span<const Oid> tables);
+// The reason to compare a table that one of our partitions has left.
+std::string left_here(const Fingerprint::Partition& known);
+// Whether it is one of those two reasons.
+inline bool is_own_change(std::string_view reason) { return reason.ends_with(" here"); }
 
 // 55000, if one of those is still to be done here.
 std::optional<SqlError> find_owed(const Fingerprint& fingerprint, const catalog::Catalog& catalog,

@@ -5,7 +5,9 @@
 
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
-#include "sql/session/subscriptions/shared_rows.h"
+#include "sql/session/subscriptions/copy_guard.h"
+#include "sql/session/subscriptions/counterparts.h"
+#include "sql/session/subscriptions/proof.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "stream/pgoutput.h"
 #include "types/io.h"
@@ -32,16 +34,41 @@ std::string copying_command(const stream::Doubts& doubts, const catalog::Catalog
 void copy_again(Environment& env, const catalog::Subscription& subscription,
                 const std::vector<Oid>& tables) {
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  const bool keeps_rows = stream::can_store_standing(env.transaction);
   for (const Oid table : tables) {
-    require_no_other_feed(env, subscription, newest->table(table), sqlstate::kObjectInUse,
-                          "Mend its rows by hand, and use keep_rows.");
-    stream::write_table_start(env.transaction, subscription, table, stream::kAwaitsCopy);
+    require_only_feed(env, subscription, newest->table(table));
+    keeps_rows
+        ? stream::write_replacement(env.transaction, subscription, table)
+        : stream::write_table_start(env.transaction, subscription, table, stream::kAwaitsCopy);
   }
+  if (keeps_rows) {
+    return;
+  }
+  // Earlier releases would copy onto the rows.
   env.engine.subscribers->restart(subscription.oid);  // Its session may have them locked.
   if (newest->has_publications()) {  // The publisher may follow us, with origin = none.
     env.transaction.log_message({&stream::kOriginMark, 1});
   }
   truncate_as_replica(env, tables);
+}
+
+// The table keeps its fingerprint, so the changes that wait behind the stop are still judged. False
+// if that would stop it again.
+bool accept_difference(Environment& env, const catalog::Subscription& subscription,
+                       const catalog::Table& table, const stream::TableSource& listed) {
+  const txn::View view = env.transaction.newest_view();
+  Fingerprints fingerprints = find_fingerprints(env.engine, view, subscription);
+  const auto own = fingerprints.find(table.oid);
+  if (own == fingerprints.end() || own->second.is_pending() ||
+      !stream::read_sources(view, subscription)[table.oid].is_same_as(listed)) {
+    return false;
+  }
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  note_own_side(own->second, *newest, table);
+  accept_as_proven(own->second, Fingerprint(own->second), *newest, table);
+  keep_fingerprint(env, subscription, table.oid, own->second);
+  doubt_table(env, subscription, table.oid, "");
+  return true;
 }
 
 }  // namespace
@@ -129,6 +156,7 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
         stream::write_table_start(env.transaction, subscription, table, {});
         stream::write_source(env.transaction, subscription, table, {});
         stream::write_doubt(env.transaction, subscription, table, "");
+        keep_fingerprint(env, subscription, table, std::nullopt);
         history.departures.erase(table);
         edit.notice(R"(table "{}" is no longer published, and stays as it is)", name.name);
       } else {
@@ -138,7 +166,14 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
     }
     return tables;
   };
-  adopt(wishes.keep_rows);
+  std::vector<ast::QualifiedName> kept = wishes.keep_rows;
+  std::erase_if(kept, [&](const ast::QualifiedName& name) {
+    const catalog::Table& table = edit.resolve_table(*newest, name);
+    return listed.contains(table.oid) && doubts.contains(table.oid) &&
+           is_from_proof(doubts.at(table.oid)) &&
+           accept_difference(env, subscription, table, listed.at(table.oid));
+  });
+  adopt(kept);
   const std::vector<Oid> copied = adopt(wishes.copy_again);
   if (!copied.empty()) {
     copy_again(env, subscription, copied);

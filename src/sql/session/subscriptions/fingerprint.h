@@ -68,15 +68,22 @@ struct Fingerprint {
     std::map<Oid, CountedPartition> counted;  // By the publisher's partition.
     std::set<Oid> departed;                   // The publisher's partitions that have left.
     std::set<Oid> rewritten;  // The parts with new files, which only a TRUNCATE excuses.
-    std::string doubt;        // For the end, unless the stream has a better error before it.
   };
 
   bool operator==(const Fingerprint&) const = default;
   // Until the stream has passed the window, and all that was owed has been done here.
   bool is_pending() const { return window.end != Lsn{}; }
+  // For any change that is not known to be safe. The table goes on, and is compared (proof.h). The
+  // reason is as a doubt's.
+  void unprove(std::string reason) {
+    unproven = unproven.empty() ? std::move(reason) : unproven;
+    ++unsafe_changes;
+  }
 
-  Lsn since{};             // The stream's markers before this are of no concern.
-  bool is_marked = false;  // Markers keep it up to date, and `look` is only the first.
+  std::string unproven;              // The first reason since its last proof, if any.
+  std::uint32_t unsafe_changes = 0;  // Since it was read. It is not stored.
+  Lsn since{};                       // The stream's markers before this are of no concern.
+  bool is_marked = false;            // Markers keep it up to date, and `look` is only the first.
   stream::TableLook look;
   Window window;
   std::uint16_t last_known_column = 0;    // Those up to here were taken with their values.
@@ -89,6 +96,7 @@ struct Fingerprint {
   // One that a marker does not give as text starts with a zero byte, and then the marker's way.
   std::map<std::string, std::optional<std::string>> added_columns;
   // What new rows have got in our columns that the publisher has not sent, packed. Two at most.
+  // None stands for any, in a column that is older than the fingerprint.
   std::map<catalog::ColumnPosition, std::set<std::string>> given_defaults;
   std::map<catalog::ColumnPosition, types::TypeId> own_types;  // When they were last seen.
   std::map<Oid, Label> labels;
@@ -100,6 +108,9 @@ struct Fingerprint {
   // The commit at which a marker took kinds of change away, and those that it had until then.
   Lsn narrowed_at{};
   catalog::ChangeKinds kinds_before = 0;
+  // These are stored from cluster version 7.
+  bool was_partition_there = false;
+  std::map<Oid, TreeId> own_trees;  // Of the table and its partitions, when they were last seen.
 };
 using Fingerprints = std::map<Oid, Fingerprint>;
 
@@ -111,15 +122,21 @@ struct Origin {
 Origin origin_at(const stream::SourceLook& look, const catalog::Catalog& catalog,
                  const catalog::Table& table, stream::TableSource source);
 
+// At the sources of those tables.
+stream::SourceLook look_now(stream::Publisher& publisher, const std::vector<std::string>& names,
+                            const stream::TableSources& sources);
+
 Fingerprints find_fingerprints(Engine& engine, const txn::View& view,
                                const catalog::Subscription& subscription);
 // The caller holds a lock on the subscription's OID. What is in memory outlasts a rollback.
 void keep_fingerprint(Environment& env, const catalog::Subscription& subscription, Oid table,
                       const std::optional<Fingerprint>& fingerprint);
+// What is known of the time before a fingerprint that is taken late.
+enum class Past : bool { kUnwatched, kVouchedFor };
 // Takes the publisher as it is now for the tables that have a source and no fingerprint, and await
 // no copy. Forgets those of tables that have left. It locks the subscription once it has asked.
 void take_missing_fingerprints(Environment& env, const catalog::Subscription& subscription,
-                               stream::Publisher& publisher);
+                               stream::Publisher& publisher, Past past);
 // For the ALTER that has changed the subscription's list. Doubts the tables of which the new one
 // publishes more than they have had.
 void follow_other_publications(Environment& env, const catalog::Subscription& subscription,

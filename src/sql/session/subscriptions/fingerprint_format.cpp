@@ -7,6 +7,8 @@ namespace {
 
 using stream::TableLook;
 
+constexpr Lsn kPassedWindow{1};
+
 auto stored(stream::Stamp& s) { return std::tie(s.writer, s.is_first_command); }
 auto stored(stream::RowCount& c) { return std::tie(c.rows, c.sight.first_unseen, c.sight.running); }
 auto stored(TableLook::Membership& m) {
@@ -44,14 +46,14 @@ struct StoredFingerprint {
 };
 auto stored(Fingerprint::Window& w) {
   return std::tie(w.end, w.was_replayed, w.columns_before, w.last_column_before, w.unsure_labels,
-                  w.former_labels, w.unsent, w.departed, w.rewritten, w.doubt);
+                  w.former_labels, w.unsent, w.departed, w.rewritten);
 }
 auto stored(StoredFingerprint& all) {
   Fingerprint& f = all.fingerprint;
-  return std::tie(f.since, f.is_marked, f.look, f.window, all.awaited_rows, f.last_known_column,
-                  f.generated_columns, f.truncated_by, f.was_refilled, f.awaited_columns,
-                  f.added_columns, f.given_defaults, f.labels, f.partitions, f.taken_name,
-                  f.narrowed_at, f.kinds_before, f.lost_labels);
+  return std::tie(f.since, f.is_marked, f.look, f.window, f.unproven, all.awaited_rows,
+                  f.last_known_column, f.generated_columns, f.truncated_by, f.was_refilled,
+                  f.awaited_columns, f.added_columns, f.given_defaults, f.labels, f.partitions,
+                  f.taken_name, f.narrowed_at, f.kinds_before, f.lost_labels);
 }
 template <typename First, typename Second>
 auto stored(std::pair<First, Second>& pair) {
@@ -114,7 +116,11 @@ void take_field(ByteReader& in, Field& field) {
 
 }  // namespace
 
-std::string encode_fingerprint(Fingerprint fingerprint) {
+// Release 0.6.0 takes `unproven` for a doubt at the end of a window, so it is given one.
+std::string encode_fingerprint(Fingerprint fingerprint, bool has_later_fields) {
+  if (!fingerprint.unproven.empty() && !fingerprint.is_pending()) {
+    fingerprint.window.end = kPassedWindow;
+  }
   std::string bytes;
   ByteWriter out(bytes);
   StoredFingerprint all{std::move(fingerprint)};
@@ -122,6 +128,10 @@ std::string encode_fingerprint(Fingerprint fingerprint) {
   put_field(out, all.fingerprint.window.unwritten);
   put_field(out, all.fingerprint.window.counted);
   put_field(out, all.fingerprint.own_types);
+  if (has_later_fields) {
+    put_field(out, all.fingerprint.was_partition_there);
+    put_field(out, all.fingerprint.own_trees);
+  }
   return bytes;
 }
 
@@ -134,10 +144,17 @@ Fingerprint decode_fingerprint(std::string_view bytes) {
     take_field(in, window.unwritten);
     take_field(in, window.counted);
   } else if (!all.awaited_rows.empty()) {
-    window.doubt = "a partition may have been attached there with rows";
+    all.fingerprint.unprove("a partition may have been attached there with rows");
   }
   if (!in.done()) {
     take_field(in, all.fingerprint.own_types);
+  }
+  if (!in.done()) {
+    take_field(in, all.fingerprint.was_partition_there);
+    take_field(in, all.fingerprint.own_trees);
+  }
+  if (window.end == kPassedWindow) {
+    window.end = {};
   }
   return std::move(all.fingerprint);
 }

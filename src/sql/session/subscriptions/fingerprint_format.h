@@ -6,7 +6,7 @@
 
 namespace baton::sql::subscriptions {
 
-std::string encode_fingerprint(Fingerprint fingerprint);
+std::string encode_fingerprint(Fingerprint fingerprint, bool has_later_fields);
 // Throws XX001.
 Fingerprint decode_fingerprint(std::string_view bytes);
 

@@ -5,14 +5,20 @@
 
 #include <ranges>
 
+#include "catalog/named_objects.h"
+#include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/subscriptions/copy_guard.h"
+#include "sql/session/subscriptions/counterparts.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/formulas.h"
+#include "sql/session/subscriptions/narrowing.h"
+#include "sql/session/subscriptions/shared_rows.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
+#include "sql/session/subscriptions/standing.h"
 #include "sql/session/subscriptions/target_table.h"
 #include "stream/witness.h"
 
@@ -101,9 +107,9 @@ void load_rows(SubscriberSession& session, const TableCopy& copy, stream::Publis
   }
 }
 
-void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
-                      const stream::SnapshotSlot& slot, OwnRowsGuard& guard, TableCopy& table,
-                      const std::string& range) {
+// False if the table has been rewritten there. The other tables are then finished first.
+bool load_range(SubscriberSession& session, stream::Publisher& publisher,
+                const stream::SnapshotSlot& slot, TableCopy& table, const std::string& range) {
   const std::string work =
       fmt::format("the first copy of \"{}.{}\"", table.remote.schema, table.remote.name);
   session.describe(work, table.oid);
@@ -113,12 +119,32 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
     session.begin();
     session.work_on(table.oid, [&] { load_rows(session, table, publisher); });
     publisher.query("COMMIT");
+    return true;
   } catch (const stream::TableRewritten&) {
-    table.was_rewritten = true;  // The other tables are finished first.
-    return;
+    table.was_rewritten = true;
+    return false;
   } catch (SqlError& error) {
     error.context += (error.context.empty() ? "" : "\n") + work;
     throw;
+  }
+}
+
+void record_copy(SubscriberSession& session, const stream::SnapshotSlot& slot,
+                 const TableCopy& table) {
+  stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
+                            slot.position);
+  adopt_source(session.env(), session.subscription(), table.oid, table.origin);
+  doubt_table(session.env(), session.subscription(), table.oid, table.doubt);
+  if (table.is_filling) {
+    change_filling(session, [&](std::vector<Oid>& filling) { std::erase(filling, table.oid); });
+  }
+}
+
+void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
+                      const stream::SnapshotSlot& slot, OwnRowsGuard& guard, TableCopy& table,
+                      const std::string& range) {
+  if (!load_range(session, publisher, slot, table, range)) {
+    return;
   }
   if (table.is_filling) {
     session.commit([] {});
@@ -127,16 +153,35 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
     if (guard.may_have_come_back(table.oid)) {
       table.doubt = "its copy may have brought back rows from here";
     }
-    session.commit([&] {
-      stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
-                                slot.position);
-      adopt_source(session.env(), session.subscription(), table.oid, table.origin);
-      doubt_table(session.env(), session.subscription(), table.oid, table.doubt);
-      if (table.is_filling) {
-        change_filling(session, [&](std::vector<Oid>& filling) { std::erase(filling, table.oid); });
-      }
-    });
+    session.commit([&] { record_copy(session, slot, table); });
   }
+}
+
+void replace_rows(SubscriberSession& session, stream::Publisher& publisher,
+                  const stream::SnapshotSlot& slot, const std::vector<TableCopy*>& tables) {
+  Environment& env = session.env();
+  std::vector<Oid> oids;
+  std::ranges::transform(tables, std::back_inserter(oids), &TableCopy::oid);
+  session.begin();
+  session.mark_origin(*env.catalogs.newest_catalog());
+  truncate_as_replica(env, oids);
+  for (TableCopy* table : tables) {
+    if (const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+        const catalog::Table* own = newest->find_table(table->oid)) {
+      require_only_feed(env, session.subscription(), *own);
+    }
+    if (table->origin.fingerprint) {
+      note_emptied(*table->origin.fingerprint, *env.catalogs.newest_catalog(), oids);
+    }
+    if (!load_range(session, publisher, slot, *table, "")) {
+      return env.block.fail();
+    }
+  }
+  session.commit([&] {
+    for (const TableCopy* table : tables) {
+      record_copy(session, slot, *table);
+    }
+  });
 }
 
 void keep_witness(SubscriberSession& session, stream::Publisher& publisher, Lsn copied) {
@@ -157,12 +202,34 @@ void keep_witness(SubscriberSession& session, stream::Publisher& publisher, Lsn 
   });
 }
 
-std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publisher publisher,
-                                        const stream::SnapshotSlot& slot, OwnRowsGuard& guard,
-                                        std::map<Oid, TableCopy>& tables) {
+// The rows that a copy stores are the publisher's, unless they are rounded or computed here.
+void judge_copy(TableCopy& copy, const catalog::Table& own, stream::Publisher& publisher) {
+  std::optional<Fingerprint>& fingerprint = copy.origin.fingerprint;
+  if (!fingerprint) {
+    return;
+  }
+  const std::vector<types::Type> theirs =
+      stream::complete_columns(publisher, copy.remote, [](const std::string&) { return false; });
+  for (std::size_t i = 0; i < theirs.size(); ++i) {
+    const catalog::Column& column = own.columns[own.find_column(copy.remote.columns[i]).value()];
+    if (may_narrow(column.type, theirs[i])) {
+      fingerprint->unprove(fmt::format(R"(column "{}" has another type there)", column.name));
+    }
+  }
+  for (const catalog::ColumnPosition position : own.live_columns()) {
+    if (const catalog::Column& column = own.columns[position];
+        copy.origin.source.is_fed(position) && !catalog::objects_in(column.generated_sql).empty()) {
+      fingerprint->unprove(
+          fmt::format(R"(column "{}" has been computed anew in its copy)", column.name));
+    }
+  }
+}
+
+// Leaves the tables that are not published without an OID.
+void describe_copies(SubscriberSession& session, stream::Publisher& publisher,
+                     const stream::SnapshotSlot& slot, std::map<Oid, TableCopy>& tables) {
   keep_witness(session, publisher, slot.position);
   const catalog::CatalogPtr catalog = session.env().catalogs.newest_catalog();
-  std::vector<ReadingJob> jobs;
   auto matched = match_tables(publisher, session.subscription(), *catalog,
                               [&](Oid table) { return tables.contains(table); });
   const stream::SourceLook look = look_at_matched(publisher, session.subscription(), matched, slot);
@@ -185,6 +252,19 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
         table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown);
     table.doubt = formulas.find_doubt(own, source);
     table.origin = origin_at(look, *catalog, own, source);
+    judge_copy(table, own, publisher);
+  }
+}
+
+std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publisher& publisher,
+                                        const stream::SnapshotSlot& slot, OwnRowsGuard& guard,
+                                        std::map<Oid, TableCopy>& tables) {
+  std::vector<ReadingJob> jobs;
+  for (auto& [oid, each] : tables) {
+    TableCopy& table = each;
+    if (table.oid == catalog::kNoOid) {
+      continue;
+    }
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
     table.is_filling = ranges.size() > 1 && start_filling(session, oid);
@@ -229,6 +309,161 @@ void require_none_renamed(SubscriberSession& session, stream::Publisher& publish
   }
 }
 
+// The topmost of those tables that is the table itself, or above it.
+Oid top_among(const catalog::Catalog& catalog, Oid table, const std::set<Oid>& tables) {
+  Oid top = table;
+  if (const catalog::Table* own = catalog.find_table(table)) {
+    for (const catalog::Table* above : catalog::lineage_of(catalog, *own)) {
+      top = tables.contains(above->oid) ? above->oid : top;
+    }
+  }
+  return top;
+}
+
+// Some of the tables, from one snapshot.
+class CopyRound {
+ public:
+  CopyRound(SubscriberSession& session, stream::Publisher& publisher,
+            const stream::TableSources& sources, stream::TimelineWatch& timeline,
+            std::set<Oid> oids)
+      : session_(session),
+        publisher_(publisher),
+        sources_(sources),
+        timeline_(timeline),
+        oids_(std::move(oids)) {
+    for (const Oid table : oids_) {
+      tables_.try_emplace(table);
+    }
+    spdlog::info("subscription \"{}\" copies {} tables", subscription_.name, oids_.size());
+    session_.describe("copying tables");
+  }
+
+  void add_to_rows() {
+    stream::TableSources awaited = sources_;
+    std::erase_if(awaited, [&](const auto& each) { return !oids_.contains(each.first); });
+    session_.begin();
+    OwnRowsGuard guard(session_.env(), subscription_, awaited,
+                       [&] { slot_ = stream::create_snapshot_slot(publisher_); });
+    session_.commit([] {});
+    run([&](stream::Publisher& reader) {
+      return plan_first_copy(session_, reader, slot_, guard, tables_);
+    });
+  }
+
+  void replace() {
+    SubscriberSession holder(session_.env().engine, subscription_);
+    holder.describe("copying tables");
+    holder.begin();
+    const bool is_held = hold_own_rows(holder.env(), subscription_, oids_);
+    if (!is_held) {
+      holder.commit([] {});
+    }
+    slot_ = stream::create_snapshot_slot(publisher_);
+    run([&](stream::Publisher& reader) {
+      const catalog::CatalogPtr catalog = session_.env().catalogs.newest_catalog();
+      std::map<Oid, std::vector<TableCopy*>> groups;
+      for (auto& [oid, table] : tables_) {
+        if (table.oid != catalog::kNoOid) {
+          groups[is_held ? catalog::kNoOid : top_among(*catalog, oid, oids_)].push_back(&table);
+        }
+      }
+      std::vector<ReadingJob> jobs;
+      for (const auto& [top, group] : groups) {
+        if (is_held) {
+          replace_rows(holder, reader, slot_, group);
+        } else {
+          jobs.emplace_back([this, tables = group](SubscriberSession& own, auto& source) {
+            replace_rows(own, source, slot_, tables);
+          });
+        }
+      }
+      return jobs;
+    });
+  }
+
+ private:
+  using Planner = absl::FunctionRef<std::vector<ReadingJob>(stream::Publisher&)>;
+
+  std::vector<ReadingJob> start(const stream::Publisher::Route& route, Planner plan) {
+    stream::Publisher reader(route);
+    describe_copies(session_, reader, slot_, tables_);
+    session_.update_status([](Status& status) {
+      if (status.error && may_pass_by_itself(*status.error)) {
+        status.error.reset();
+      }
+    });
+    session_.commit([&] { keep_standing(session_); });
+    return plan(reader);
+  }
+
+  void run(Planner plan) {
+    const stream::Publisher::Route route = publisher_.route_for_copies();
+    session_.change_progress([&](stream::Progress& progress) { timeline_.update(progress); });
+    try {
+      run_readers(session_.env().engine, subscription_, route, start(route, plan));
+    } catch (const SqlError& error) {
+      if (!error.ends_session && !may_pass_by_itself(error)) {
+        // The snapshot goes with this connection. If that is the cause, this throws in its place.
+        stream::drop_remote_slot(publisher_, slot_.name);
+      }
+      throw;
+    }
+    stream::drop_remote_slot(publisher_, slot_.name);
+    require_none_renamed(session_, publisher_, tables_, sources_);
+    session_.commit([&] { give_up_unpublished(); });
+    for (const auto& [oid, table] : tables_) {
+      if (table.was_rewritten) {
+        throw stream::TableRewritten(table.remote);
+      }
+    }
+  }
+
+  void give_up_unpublished() {
+    txn::Transaction& transaction = session_.env().transaction;
+    stream::TableHistory history = stream::read_history(transaction.newest_view(), subscription_);
+    for (const auto& [oid, table] : tables_) {
+      if (table.oid == catalog::kNoOid) {
+        stream::write_table_start(transaction, subscription_, oid, {});
+        history.departures.erase(oid);
+      }
+    }
+    stream::write_history(transaction, subscription_, history);
+  }
+
+  SubscriberSession& session_;
+  const catalog::Subscription& subscription_ = session_.subscription();
+  stream::Publisher& publisher_;
+  const stream::TableSources& sources_;
+  stream::TimelineWatch& timeline_;
+  const std::set<Oid> oids_;
+  std::map<Oid, TableCopy> tables_;
+  stream::SnapshotSlot slot_;
+};
+
+// A table with no rows to keep gets a first copy, which may be split among readers.
+std::set<Oid> settle_replacements(SubscriberSession& session) {
+  Environment& env = session.env();
+  const catalog::Subscription& subscription = session.subscription();
+  session.begin();
+  const std::set<Oid> all = stream::read_replacements(env.transaction.newest_view(), subscription);
+  const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
+  std::set<Oid> replaced;
+  for (const Oid table : all) {
+    const Oid top = top_among(*catalog, table, all);
+    if (may_get_own_rows(*catalog, subscription, top) || has_rows_from(env, top, {top})) {
+      replaced.insert(table);
+    }
+  }
+  session.commit([&] {
+    for (const Oid table : all) {
+      if (!replaced.contains(table)) {
+        stream::write_table_start(env.transaction, subscription, table, stream::kAwaitsCopy);
+      }
+    }
+  });
+  return replaced;
+}
+
 }  // namespace
 
 void record_missing_sources(SubscriberSession& session, stream::Publisher& publisher,
@@ -261,59 +496,21 @@ void record_missing_sources(SubscriberSession& session, stream::Publisher& publi
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
                      const stream::TableStarts& starts, const stream::TableSources& sources,
                      stream::TimelineWatch& timeline) {
-  std::map<Oid, TableCopy> tables;
+  std::set<Oid> awaited;
   for (const auto& [table, start] : starts) {
     if (start == stream::kAwaitsCopy) {
-      tables.try_emplace(table);
+      awaited.insert(table);
     }
   }
-  if (tables.empty()) {
+  if (awaited.empty()) {
     return;
   }
-  spdlog::info("subscription \"{}\" copies {} tables", session.subscription().name, tables.size());
-  session.describe("copying tables");
-  const stream::Publisher::Route route = publisher.route_for_copies();
-  stream::TableSources awaited = sources;
-  std::erase_if(awaited, [&](const auto& each) { return !tables.contains(each.first); });
-  stream::SnapshotSlot slot;
-  session.begin();
-  OwnRowsGuard guard(session.env(), session.subscription(), awaited,
-                     [&] { slot = stream::create_snapshot_slot(publisher); });
-  session.commit([] {});
-  session.change_progress([&](stream::Progress& progress) { timeline.update(progress); });
-  try {
-    const std::vector<ReadingJob> jobs =
-        plan_first_copy(session, stream::Publisher(route), slot, guard, tables);
-    session.update_status([](Status& status) {
-      if (status.error && may_pass_by_itself(*status.error)) {
-        status.error.reset();
-      }
-    });
-    run_readers(session.env().engine, session.subscription(), route, jobs);
-  } catch (const SqlError& error) {
-    if (!error.ends_session && !may_pass_by_itself(error)) {
-      // The snapshot goes with this connection. If that is the cause, this throws in its place.
-      stream::drop_remote_slot(publisher, slot.name);
-    }
-    throw;
+  if (const std::set<Oid> replaced = settle_replacements(session); !replaced.empty()) {
+    CopyRound(session, publisher, sources, timeline, replaced).replace();
+    std::erase_if(awaited, [&](Oid table) { return replaced.contains(table); });
   }
-  stream::drop_remote_slot(publisher, slot.name);
-  require_none_renamed(session, publisher, tables, sources);
-  session.commit([&] {
-    stream::TableHistory history =
-        stream::read_history(session.env().transaction.newest_view(), session.subscription());
-    for (const auto& [oid, table] : tables) {
-      if (table.oid == catalog::kNoOid) {  // It has been dropped, or is no longer published.
-        stream::write_table_start(session.env().transaction, session.subscription(), oid, {});
-        history.departures.erase(oid);
-      }
-    }
-    stream::write_history(session.env().transaction, session.subscription(), history);
-  });
-  for (const auto& [oid, table] : tables) {
-    if (table.was_rewritten) {
-      throw stream::TableRewritten(table.remote);
-    }
+  if (!awaited.empty()) {
+    CopyRound(session, publisher, sources, timeline, awaited).add_to_rows();
   }
 }
 

@@ -4,6 +4,9 @@
 // A table is copied in one transaction, which also records its start. A large one that is empty is
 // copied in ranges instead, while Subscription::filling keeps other writers and publications out.
 // So no change stream ever has a part of a copy, or the truncation that takes it back.
+//
+// A copy that takes the place of rows empties its table in that one transaction, together with the
+// tables that share those rows. So they stay until the new ones are whole.
 #pragma once
 
 #include "sql/session/subscriptions/subscriber_session.h"

@@ -57,9 +57,9 @@ class Receiver {
         heartbeat_.beat_during([&] { applier_.rest(); });
       }
       const Deadline now = Clock::now();
-      if (applier_.has_unsaved_changes()
-              ? is_drained_ && stretches_.empty()
-              : applier_.has_unsaved_position() && now > saved_at_ + kPauseBetweenIdleSaves) {
+      if (applier_.has_unsaved_changes() ? is_drained_ && stretches_.empty()
+                                         : (applier_.has_unsaved_position() || has_new_standing_) &&
+                                               now > saved_at_ + kPauseBetweenIdleSaves) {
         heartbeat_.beat_during([&] { save_between_transactions(); });
       }
       if (now > heard_at_ + kPublisherSilenceLimit) {
@@ -172,6 +172,7 @@ class Receiver {
       applier_.save();
       saved_at_ = Clock::now();
       owes_report_ = true;
+      has_new_standing_ = false;
       runtime::heap::settle(runtime::heap::Keeps::kNothing);
       runtime::begin_short_work();
     }
@@ -183,6 +184,7 @@ class Receiver {
     reported_at_ = Clock::now();
     owes_report_ = false;
     const bool is_owing = applier_.is_owing();
+    bool is_sound = false;
     session_.update_status([&](Status& status) {
       status.received = std::max(received_, saved);
       status.confirmed = saved;
@@ -190,12 +192,22 @@ class Receiver {
       status.received_at = received_at_;
       status.confirmed_at = types::current_timestamp();
       if (saved > std::max(status.failed_commit, status.refused_after) && !is_owing) {
+        has_new_standing_ |= status.error || status.was_stopped.value_or(false);
+        is_sound = true;
         status.error.reset();
+        status.was_stopped = false;
         status.failed_commit = status.refused_after = {};
         status.failures_in_a_row = 0;
         status.hosts_passed_over = 0;
       }
     });
+    Environment& env = session_.env();
+    // An idle stream would not store the first standing after the version has been raised.
+    const bool can_store = stream::can_store_standing(env.transaction);
+    has_new_standing_ |= std::exchange(could_store_standing_, can_store) != can_store;
+    if (is_sound && applier_.needs_proof()) {
+      env.engine.subscribers->start_proof(session_.subscription().oid);
+    }
   }
 
   static constexpr std::size_t kStepsForAMessage = 2048;
@@ -225,6 +237,8 @@ class Receiver {
   Deadline saved_at_{};
   Deadline reported_at_{};
   bool owes_report_ = false;
+  bool has_new_standing_ = false;
+  bool could_store_standing_ = false;
 };
 
 }  // namespace

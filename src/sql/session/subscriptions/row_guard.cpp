@@ -17,7 +17,9 @@ std::unique_ptr<RowGuard> RowGuard::make(const Fingerprint& fingerprint,
                                          bool may_be_of_departed) {
   std::unique_ptr<RowGuard> guard(new RowGuard(catalog, table, remote));
   guard->add_labels(fingerprint, remote);
-  guard->add_bounds(fingerprint, may_be_of_departed);
+  if (fingerprint.look.is_partitioned) {
+    guard->add_bounds(fingerprint, may_be_of_departed);
+  }
   for (const auto& [oid, known] : fingerprint.window.counted) {
     if (known.is_described) {
       guard->counted_.push_back({oid, known});
@@ -132,7 +134,8 @@ exec::ShapeCompiler& RowGuard::compiler_for(const types::Context& functions) {
 
 // The bounds are the publisher's text, so they must pass as an index's predicate: immutable, and
 // with no query.
-Oid RowGuard::find_counted(std::span<const types::Value> row, const types::Context& functions) {
+std::optional<Oid> RowGuard::find_counted(std::span<const types::Value> row,
+                                          const types::Context& functions) {
   arena_.reset();
   for (Counted& counted : counted_) {
     try {
@@ -151,7 +154,7 @@ Oid RowGuard::find_counted(std::span<const types::Value> row, const types::Conte
       if (!catalog::is_about_data(error)) {
         throw;
       }
-      throw Doubt(counted.known.doubt);
+      return std::nullopt;
     }
   }
   return catalog::kNoOid;

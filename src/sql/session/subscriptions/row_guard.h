@@ -26,9 +26,10 @@ class RowGuard {
   void check_cells(const stream::input::RowChange& change, stream::Xid transaction) const;
   // For a new row, in the table's positions. It may run the partition key's functions.
   void check_bounds(std::span<const types::Value> row, const types::Context& functions);
-  // The publisher's, or no OID. The row needs only its key. It may run the same functions, and
-  // throws Doubt if the bounds cannot be worked out here.
-  Oid find_counted(std::span<const types::Value> row, const types::Context& functions);
+  // The publisher's, or no OID. The row needs only its key. It may run the same functions.
+  // Nothing if the bounds cannot be worked out here.
+  std::optional<Oid> find_counted(std::span<const types::Value> row,
+                                  const types::Context& functions);
 
  private:
   struct Label {

@@ -69,7 +69,8 @@ std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const st
 }
 
 void run_readers(Engine& engine, const catalog::Subscription& subscription,
-                 const stream::Publisher::Route& route, std::span<const ReadingJob> jobs) {
+                 const stream::Publisher::Route& route, std::span<const ReadingJob> jobs,
+                 std::size_t most) {
   std::atomic<std::size_t> taken = 0;
   const auto read = [&]() -> std::optional<SqlError> {
     try {
@@ -101,7 +102,7 @@ void run_readers(Engine& engine, const catalog::Subscription& subscription,
       changed.wait_until(lock, kNever);
     }
   };
-  while (readers.size() < std::min(most_readers(engine), jobs.size())) {
+  while (readers.size() < std::min({most, most_readers(engine), jobs.size()})) {
     readers.push_back(runtime::spawn_on(readers.size() % runtime::worker_count(), [&] {
       const std::optional<SqlError> own = read();
       const std::scoped_lock ending(mutex);

@@ -37,6 +37,7 @@ std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const st
 // failure or interrupt ends them all, and is then thrown.
 using ReadingJob = std::function<void(SubscriberSession&, stream::Publisher&)>;
 void run_readers(Engine& engine, const catalog::Subscription& subscription,
-                 const stream::Publisher::Route& route, std::span<const ReadingJob> jobs);
+                 const stream::Publisher::Route& route, std::span<const ReadingJob> jobs,
+                 std::size_t most = SIZE_MAX);
 
 }  // namespace baton::sql::subscriptions

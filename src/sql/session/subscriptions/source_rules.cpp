@@ -10,13 +10,8 @@ using Numbers = std::map<std::string, std::uint16_t>;
 constexpr const char* kWasUnpublished = "its publication has not sent all of its changes";
 constexpr const char* kSelectsLess = "fewer of its rows or columns are published now";
 
-Doubt attached_with_rows(const std::string& partition) {
-  return Doubt(fmt::format(R"(partition "{}" may have been attached there with rows)", partition));
-}
-
-Doubt detached_with_rows(const std::string& partition) {
-  return Doubt(
-      fmt::format(R"(partition "{}" has left it there, and none here has that name)", partition));
+std::string attached_with_rows(const std::string& partition) {
+  return fmt::format(R"(partition "{}" may have been attached there with rows)", partition);
 }
 
 Doubt has_another_formula(const std::string& column) {
@@ -52,21 +47,20 @@ void judge_memberships(Fingerprint& fingerprint, const TableLook& look) {
                   followed != before.publications.end() ? lasting : before.memberships)) {
       continue;
     }
-    if (followed == before.publications.end() ||
-        followed->second == look.publications.at(membership.publication)) {
-      throw Doubt("it has been put back in its publication, or that has been altered");
-    }
-    fingerprint.window.doubt =
-        fmt::format(R"(publication "{}" has been made anew)", membership.publication);
+    const bool is_anew = followed != before.publications.end() &&
+                         followed->second != look.publications.at(membership.publication);
+    fingerprint.unprove(
+        is_anew ? fmt::format(R"(publication "{}" has been made anew)", membership.publication)
+                : "it has been put back in its publication, or that has been altered");
   }
   if (selects_less(look.memberships, before.memberships)) {
-    fingerprint.window.doubt = kSelectsLess;
+    fingerprint.unprove(kSelectsLess);
   }
 }
 
 // None of the partition's changes has been applied yet.
 void count_partition(Fingerprint& fingerprint, const TableLook& look, Oid partition,
-                     const Doubt& doubt, stream::Lookout& lookout) {
+                     const std::string& doubt, stream::Lookout& lookout) {
   Oid root = partition;
   while (look.parts.at(root).parent != catalog::kNoOid) {
     root = look.parts.at(root).parent;
@@ -76,19 +70,19 @@ void count_partition(Fingerprint& fingerprint, const TableLook& look, Oid partit
   const auto count = stream::count_rows(lookout.connection(), look.parts.at(partition),
                                         may_filter ? lookout.filter_of(root) : "");
   if (!count) {
-    throw Doubt(doubt);
+    return fingerprint.unprove(doubt);
   }
   fingerprint.window.counted[partition] = {
-      doubt.reason, stream::read_bounds(lookout.connection(), partition), *count};
+      doubt, stream::read_bounds(lookout.connection(), partition), *count};
 }
 
 void judge_attachment(Fingerprint& fingerprint, const TableLook& look, Oid partition,
                       stream::Lookout& lookout) {
   const std::string& name = look.parts.at(partition).name;
-  const stream::Attachment attachment = stream::read_attachment(
-      lookout.connection(), look, partition, fingerprint.window.was_replayed);
+  const stream::Attachment attachment =
+      stream::read_attachment(lookout.connection(), look, partition);
   if (attachment == stream::Attachment::kWithRows) {
-    throw attached_with_rows(name);
+    fingerprint.unprove(attached_with_rows(name));
   }
   if (attachment == stream::Attachment::kUnsure) {
     count_partition(fingerprint, look, partition, attached_with_rows(name), lookout);
@@ -115,15 +109,15 @@ void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookou
       fingerprint.window.departed.insert(oid);
     }
     if (!has_stayed(oid) && has_stayed(part.parent) &&
-        (look.kinds() & catalog::kDeleteChange) != 0 &&
-        !note_departure(fingerprint, part.schema, part.name)) {
-      throw detached_with_rows(part.name);
+        (look.kinds() & catalog::kDeleteChange) != 0) {
+      note_departure(fingerprint, part.schema, part.name, true);
     }
   }
   // Baton tells of what ALTER TABLE does, so there a new file is a partition's TRUNCATE at worst.
-  const bool minds_files = ((look.kinds() & catalog::kTruncateChange) != 0 ||
-                            (!is_baton && look.columns != before.columns)) &&
-                           (!is_baton || look.is_partitioned);
+  // On PostgreSQL it may also have been loaded while the table was unlogged.
+  const bool minds_files =
+      is_baton ? look.is_partitioned && (look.kinds() & catalog::kTruncateChange) != 0
+               : (look.kinds() | before.kinds()) != 0;
   for (const auto& [oid, part] : look.parts) {
     const bool is_new = !has_stayed(oid);
     if (is_new && has_stayed(part.parent) && (look.kinds() & catalog::kInsertChange) != 0) {
@@ -142,18 +136,61 @@ void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookou
   }
 }
 
+// On a Baton publisher that has no markers. Each partition that has come or gone explains one.
+void judge_partition_changes(Fingerprint& fingerprint, const TableLook& look) {
+  const TableLook& before = fingerprint.look;
+  const auto only_in = [](const TableLook& one, const TableLook& other, Oid parent) {
+    return std::ranges::count_if(one.parts, [&](const auto& each) {
+      const auto same = other.parts.find(each.first);
+      return each.second.parent == parent &&
+             (same == other.parts.end() || same->second.parent != parent);
+    });
+  };
+  for (const auto& [oid, part] : look.parts) {
+    const auto was = before.parts.find(oid);
+    if (was != before.parts.end() && !was->second.file_writers.empty() &&
+        !part.file_writers.empty() &&
+        *part.file_writers.begin() - *was->second.file_writers.begin() !=
+            only_in(before, look, oid) + only_in(look, before, oid)) {
+      fingerprint.unprove("a partition has come and gone there");
+    }
+  }
+}
+
 // A virtual column or its new expression changes every row, and rewrites no file. Nor does a new
 // body for a function that a stored one calls, or anything on Baton.
-void judge_formulas(const TableLook& before, const TableLook& look) {
+void judge_formulas(Fingerprint& fingerprint, const TableLook& look) {
+  const TableLook& before = fingerprint.look;
   for (const auto& [number, column] : look.columns) {
     const auto was = before.columns.find(number);
     if (was == before.columns.end() && column.is_generated && column.is_listed) {
-      throw Doubt(fmt::format(R"(generated column "{}" has been added there)", column.name));
+      fingerprint.unprove(
+          fmt::format(R"(generated column "{}" has been added there)", column.name));
     }
     if (was != before.columns.end() && column.is_generated && !was->second.formula.empty() &&
         was->second.formula != column.formula) {
       throw has_another_formula(column.name);
     }
+  }
+}
+
+// A Baton publisher that has no markers does not show what old rows have in a new column. On
+// PostgreSQL, an attach or a detach writes the rows of all columns, and leaves no other trace.
+void judge_columns(Fingerprint& fingerprint, const TableLook& look, bool goes_via_roots,
+                   bool is_baton) {
+  const TableLook& before = fingerprint.look;
+  if (look.memberships.empty()) {
+    return;
+  }
+  if (is_baton && look.last_column != before.last_column) {
+    fingerprint.unprove("it has got a new column there");
+  }
+  const auto is_rewritten = [&](const auto& each) {
+    const auto was = before.columns.find(each.first);
+    return was == before.columns.end() || was->second.stamp != each.second.stamp;
+  };
+  if (!is_baton && goes_via_roots && std::ranges::all_of(look.columns, is_rewritten)) {
+    fingerprint.unprove("it may have been a partition of another table there");
   }
 }
 
@@ -212,7 +249,7 @@ void judge_types(Fingerprint& fingerprint, const TableLook& look, const catalog:
   }
   for (const auto& [type, fields] : fingerprint.look.records) {
     if (look.records.contains(type) && look.records.at(type) != fields) {
-      throw Doubt("the fields of a composite type in it have changed there");
+      fingerprint.unprove("the fields of a composite type in it have changed there");
     }
   }
 }
@@ -240,7 +277,7 @@ void take_listing(Fingerprint& fingerprint, const stream::input::SourceMarker& m
     if (marker.awaits_successor_since == Lsn{} ||
         marker.awaits_successor_since != fingerprint.narrowed_at ||
         (marker.kinds & ~fingerprint.kinds_before) != 0) {
-      throw Doubt(kWasUnpublished);
+      return fingerprint.unprove(kWasUnpublished);
     }
     if (marker.kinds == fingerprint.kinds_before) {
       fingerprint.narrowed_at = {};
@@ -312,21 +349,26 @@ void require_logged_parts(const TableLook& look) {
   for (const auto& [oid, part] : look.parts) {
     if (part.is_unlogged && part.parent != catalog::kNoOid && !look.memberships.empty()) {
       throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                     R"(partition "{}.{}" is unlogged on the publisher)", part.schema, part.name)
-          .with_hint("Make it logged there, and then copy the table here again.");
+                     R"(partition "{}.{}" is unlogged or foreign on the publisher)", part.schema,
+                     part.name)
+          .with_hint("Make it a logged table there, and then copy the table here again.");
     }
   }
 }
 
-void take_look(Fingerprint& fingerprint, TableLook look, const catalog::Catalog& catalog,
-               stream::Lookout& lookout) {
+void take_look(Fingerprint& fingerprint, TableLook look, bool goes_via_roots,
+               const catalog::Catalog& catalog, stream::Lookout& lookout) {
   fingerprint.window.was_replayed |= look.life.empty() || look.life != fingerprint.look.life;
   if (fingerprint.window.was_replayed) {
     look.forget_commands();
   }
   judge_memberships(fingerprint, look);
   judge_parts(fingerprint, look, lookout);
-  judge_formulas(fingerprint.look, look);
+  if (lookout.connection().is_baton()) {
+    judge_partition_changes(fingerprint, look);
+  }
+  judge_formulas(fingerprint, look);
+  judge_columns(fingerprint, look, goes_via_roots, lookout.connection().is_baton());
   judge_types(fingerprint, look, catalog, lookout.connection());
   fingerprint.look = std::move(look);
 }
@@ -338,8 +380,7 @@ void take_other_list(Fingerprint& fingerprint, const TableLook& before, const Ta
     }
     fingerprint.look.memberships = before.memberships;
   }
-  const bool has_gap = !fingerprint.window.doubt.empty() ||
-                       (fingerprint.narrowed_at != Lsn{} && before.memberships.empty());
+  const bool has_gap = fingerprint.narrowed_at != Lsn{} && before.memberships.empty();
   for (const Membership& membership : after.memberships) {
     if (has_gap || !is_within(membership, fingerprint.look.memberships)) {
       throw Doubt("the new publications send changes of it that the former ones did not");
@@ -367,20 +408,20 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
       throw has_another_formula(change.object);
     case kRowsAttached:
       if ((marker.kinds & catalog::kInsertChange) != 0) {
-        throw attached_with_rows(change.object);
+        fingerprint.unprove(attached_with_rows(change.object));
       }
       return false;
     case kRowsTruncated:
       if ((marker.kinds & catalog::kTruncateChange) != 0) {
-        throw Doubt(fmt::format(R"(partition "{}" has been truncated there)", change.object));
+        fingerprint.unprove(
+            fmt::format(R"(partition "{}" has been truncated there)", change.object));
       }
       return false;
     case kRowsDetached:
     case kNoRowsDetached:
-      if ((marker.kinds & catalog::kDeleteChange) != 0 &&
-          !note_departure(fingerprint, change.object_schema, change.object) &&
-          change.kind == kRowsDetached) {
-        throw detached_with_rows(change.object);
+      if ((marker.kinds & catalog::kDeleteChange) != 0) {
+        note_departure(fingerprint, change.object_schema, change.object,
+                       change.kind == kRowsDetached);
       }
       return true;
     case kLabelRenamed:
@@ -388,30 +429,32 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
                           {{change.old_label, change.new_label}});
       return true;
   }
-  throw Doubt("it has changed there in a way that this release does not know");
+  fingerprint.unprove("it has changed there in a way that this release does not know");
+  return false;
 }
 
 // The catalog does not show what else that transaction did to the new files: it may have truncated
 // a partition again, or loaded the table while it was unlogged. But all the rows there must now
 // have come by the stream.
-bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added,
+bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added, bool gets_all_rows,
                      stream::Lookout& lookout) {
   const TableLook& look = fingerprint.look;
   const stream::Xid truncator = fingerprint.truncated_by;
   fingerprint.window.unsent.reset();
   const bool is_the_last = std::ranges::any_of(
       look.parts, [&](const auto& part) { return part.second.file_writers.contains(truncator); });
-  if (!is_the_last || !lookout.has_seen(truncator)) {  // Unseen, it still has the table locked.
+  const bool is_seen = lookout.has_seen(truncator);  // Unseen, it still has the table locked.
+  if (is_seen && !is_the_last) {
     return false;
   }
   constexpr catalog::ChangeKinds kCounted = catalog::kInsertChange | catalog::kDeleteChange;
-  if (is_within({.kinds = kCounted}, look.memberships)) {
+  if (is_seen && gets_all_rows && is_within({.kinds = kCounted}, look.memberships)) {
     fingerprint.window.unsent = stream::count_rows(lookout.connection(), look.parts.at(remote));
   }
   if (fingerprint.window.unsent) {
     fingerprint.window.unsent->rows -= added;
-  } else if (look.is_partitioned && added != 0 && (look.kinds() & kCounted) == kCounted) {
-    throw Doubt("a transaction there has emptied and filled it, and its rows cannot be counted");
+  } else {
+    fingerprint.unprove("a transaction there has emptied it, and its rows cannot be counted");
   }
   return fingerprint.window.unsent.has_value();
 }
@@ -428,9 +471,9 @@ bool take_first_change(Fingerprint& fingerprint, Oid partition, stream::Xid tran
                       !window.counted.contains(partition);
   if (counts) {
     count_partition(fingerprint, fingerprint.look, partition,
-                    Doubt(fmt::format(R"(partition "{}" may have been truncated there by the )"
-                                      "transaction that made it",
-                                      part->second.name)),
+                    fmt::format(R"(partition "{}" may have been truncated there by the )"
+                                "transaction that made it",
+                                part->second.name),
                     lookout);
   }
   if (const auto counted = window.counted.find(partition); counted != window.counted.end()) {
@@ -441,19 +484,16 @@ bool take_first_change(Fingerprint& fingerprint, Oid partition, stream::Xid tran
 
 void judge_window(Fingerprint& fingerprint) {
   if (fingerprint.window.unsent && fingerprint.window.unsent->rows != 0) {
-    throw Doubt("since its TRUNCATE there, it has other rows than were sent");
+    fingerprint.unprove("since its TRUNCATE there, it has other rows than were sent");
   }
   for (const auto& [oid, partition] : fingerprint.window.counted) {
     if (partition.sent != partition.there.rows) {
-      throw Doubt(partition.doubt);
+      fingerprint.unprove(partition.doubt);
     }
-  }
-  if (!fingerprint.window.doubt.empty()) {
-    throw Doubt(fingerprint.window.doubt);
   }
   for (const auto& [oid, part] : fingerprint.look.parts) {
     if (fingerprint.window.rewritten.contains(oid) && !was_only_truncated(fingerprint, part)) {
-      throw Doubt(fmt::format(R"("{}" has been rewritten or emptied there)", part.name));
+      fingerprint.unprove(fmt::format(R"("{}" has been rewritten or emptied there)", part.name));
     }
   }
   if (!fingerprint.window.rewritten.empty()) {

@@ -1,5 +1,8 @@
 // What each change to a table's source means for the table here. A change is known from two looks,
-// or from a Baton publisher's marker. Each function throws Doubt for one that cannot be followed.
+// or from a Baton publisher's marker.
+//
+// A change that is not known to be safe makes the table unproven. A function throws Doubt only
+// where going on would store a wrong row.
 #pragma once
 
 #include "sql/session/subscriptions/counterparts.h"
@@ -12,8 +15,8 @@ namespace baton::sql::subscriptions {
 void require_logged_parts(const stream::TableLook& look);
 
 // Takes a later look, which differs from the fingerprint's. The caller has opened a window.
-void take_look(Fingerprint& fingerprint, stream::TableLook look, const catalog::Catalog& catalog,
-               stream::Lookout& lookout);
+void take_look(Fingerprint& fingerprint, stream::TableLook look, bool goes_via_roots,
+               const catalog::Catalog& catalog, stream::Lookout& lookout);
 
 // For a change of the list of publications, with looks under both lists.
 void take_other_list(Fingerprint& fingerprint, const stream::TableLook& before,
@@ -25,7 +28,7 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
 
 // Call at the end of a PostgreSQL transaction that has truncated the table, and then `added` rows.
 // Returns whether it has counted the rows there, which needs a window.
-bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added,
+bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added, bool gets_all_rows,
                      stream::Lookout& lookout);
 
 // Call before PostgreSQL's first change to that partition in a stream is applied. Returns whether

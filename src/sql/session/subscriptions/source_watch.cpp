@@ -1,6 +1,7 @@
 #include "sql/session/subscriptions/source_watch.h"
 
 #include "sql/session/subscriptions/doubts.h"
+#include "sql/session/subscriptions/proof.h"
 #include "sql/session/subscriptions/source_rules.h"
 #include "stream/remote_slot.h"
 
@@ -33,8 +34,9 @@ void move_origins(std::map<Oid, Origin>& from, std::map<Oid, Origin>& to) {
 }  // namespace
 
 SourceWatch::SourceWatch(SubscriberSession& session, stream::TableSources sources,
-                         Fingerprints fingerprints, stream::Doubts doubted)
-    : session_(session), doubted_(std::move(doubted)) {
+                         Fingerprints fingerprints, stream::Doubts doubted,
+                         stream::TableStarts starts)
+    : session_(session), doubted_(std::move(doubted)), starts_(std::move(starts)) {
   for (auto& [table, source] : sources) {
     Origin& origin = saved_[table] = {std::move(source)};
     if (fingerprints.contains(table) && !doubted_.contains(table)) {
@@ -82,6 +84,11 @@ void SourceWatch::update(Oid table,
   }
   Origin origin = known != nullptr ? *known : Origin();
   judge(table, [&] { change(origin, *own); });
+  if (known != nullptr && known->fingerprint &&
+      origin.fingerprint->unsafe_changes != known->fingerprint->unsafe_changes) {
+    void_proof(session_, table);
+  }
+  may_need_proof_ |= origin.fingerprint && !reason_to_prove(*origin.fingerprint, *catalog_).empty();
   if (known == nullptr || origin.source != known->source ||
       origin.fingerprint != known->fingerprint) {
     open_[table] = std::move(origin);
@@ -160,13 +167,10 @@ void SourceWatch::start(stream::Publisher& publisher) {
       unmarked.insert(origin.source.remote);
     }
   });
-  if (!unmarked.empty()) {
-    lookout_.emplace(publisher, session_.subscription().publications, std::move(unmarked));
-    look({});
-  }
-  if (lookout_) {
-    lookout_->leave_to_stream();
-  }
+  relies_on_looks_ = goes_by_number_ || !unmarked.empty();
+  lookout_.emplace(publisher, session_.subscription().publications, std::move(unmarked));
+  look({});
+  lookout_->leave_to_stream();
   end_transaction();
 }
 
@@ -188,7 +192,7 @@ void SourceWatch::look(Lsn position) {
     if (now != fingerprint.look || taken_name != fingerprint.taken_name) {
       end = end ? end : lookout_->end_of_visible_commits();
       open_window(fingerprint, *end);
-      take_look(fingerprint, now, *catalog_, *lookout_);
+      take_look(fingerprint, now, seen->goes_via_roots, *catalog_, *lookout_);
       fingerprint.taken_name = std::move(taken_name);
       if (!fingerprint.window.counted.empty()) {  // That was after that end.
         open_window(fingerprint, lookout_->end_of_visible_commits());
@@ -200,6 +204,33 @@ void SourceWatch::look(Lsn position) {
       fingerprint.since = lookout_->covered();
     }
   });
+  call_roll(*seen);
+}
+
+void SourceWatch::call_roll(const stream::SourceLook& seen) {
+  std::map<Oid, Roster::Member> members;
+  for (const auto& [table, start] : starts_) {
+    Roster::Member& member = members[table];
+    const Origin* known = find(table);
+    const catalog::Table* own = catalog_->find_table(table);
+    if (known == nullptr || own == nullptr) {
+      continue;
+    }
+    member.remote = known->source.remote;
+    const auto there = seen.present.find(member.remote);
+    if (!known->fingerprint || there == seen.present.end()) {
+      continue;
+    }
+    member.was_partition_there =
+        there->second.part.parent != catalog::kNoOid ||
+        (known->fingerprint->was_partition_there && own->partition_of != catalog::kNoOid);
+    if (member.was_partition_there != known->fingerprint->was_partition_there) {
+      update(table, [&](Origin& origin, const catalog::Table& /*same*/) {
+        origin.fingerprint->was_partition_there = member.was_partition_there;
+      });
+    }
+  }
+  roster_.take(seen, members, *lookout_);
 }
 
 void SourceWatch::close_window(Origin& origin, const catalog::Table& table) {
@@ -218,21 +249,21 @@ void SourceWatch::close_window(Origin& origin, const catalog::Table& table) {
 }
 
 void SourceWatch::settle(Lsn position) {
-  if (!next_window_end_ || *next_window_end_ > position) [[likely]] {
-    return;
+  if (next_window_end_ && *next_window_end_ <= position) [[unlikely]] {
+    next_window_end_.reset();
+    update_each(&Fingerprint::is_pending, [&](Origin& origin, const catalog::Table& table) {
+      Fingerprint& fingerprint = *origin.fingerprint;
+      fingerprint.window.end <= position ? close_window(origin, table)
+                                         : open_window(fingerprint, fingerprint.window.end);
+    });
   }
-  next_window_end_.reset();
-  update_each(&Fingerprint::is_pending, [&](Origin& origin, const catalog::Table& table) {
-    Fingerprint& fingerprint = *origin.fingerprint;
-    fingerprint.window.end <= position ? close_window(origin, table)
-                                       : open_window(fingerprint, fingerprint.window.end);
-  });
+  roster_.settle(position);
 }
 
 void SourceWatch::reach(Lsn position) {
   follow_catalog(session_.env().catalogs.newest_catalog());
   settle(position);
-  if (lookout_ && (position > lookout_->covered() || lookout_->is_due())) {
+  if (lookout_ && ((relies_on_looks_ && position > lookout_->covered()) || lookout_->is_due())) {
     look(position);
     settle(position);
   }
@@ -252,7 +283,7 @@ void SourceWatch::begin_transaction(const stream::input::Begin& begin) {
     });
   }
   settle(begin.commit);
-  if (lookout_ && begin.commit >= lookout_->covered()) {
+  if (lookout_ && begin.commit >= lookout_->covered() && (relies_on_looks_ || lookout_->is_due())) {
     look(begin.commit + 1);
   }
   end_transaction();
@@ -279,8 +310,8 @@ void SourceWatch::take_tallies() {
         return;
       }
       fingerprint.was_refilled = tally.has_rows;
-      if (session_.subscription().any_origin &&  // Or not all rows are sent.
-          take_truncation(fingerprint, origin.source.remote, tally.added, *lookout_)) {
+      if (take_truncation(fingerprint, origin.source.remote, tally.added,
+                          session_.subscription().any_origin, *lookout_)) {
         open_window(fingerprint, lookout_->end_of_visible_commits());
       }
     });
@@ -403,8 +434,8 @@ bool SourceWatch::may_have_own_rows(Oid table, Oid besides) {
   if (look.is_partitioned) {
     return !look.parts.contains(besides);
   }
-  return !goes_by_number_ ||
-         stream::may_have_own_rows(lookout_->connection(), look.parts.at(known->source.remote));
+  return !goes_by_number_ || stream::may_have_own_rows(lookout_->connection(), known->source.remote,
+                                                       look.parts.at(known->source.remote));
 }
 
 std::vector<Oid> SourceWatch::parts_of(Oid table) const {
@@ -462,6 +493,19 @@ void SourceWatch::take(const stream::input::SourceMarker& marker) {
       return is_taken;
     });
   }
+  using enum catalog::SourceChange::Kind;
+  if (lookout_ && (change.kind == kListed || change.kind == kNamed) &&
+      commit >= lookout_->covered()) {
+    look(commit + 1);
+  }
+}
+
+void SourceWatch::give_up_counts(Oid table) {
+  update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
+    for (const auto& [oid, partition] : std::exchange(origin.fingerprint->window.counted, {})) {
+      origin.fingerprint->unprove(partition.doubt);
+    }
+  });
 }
 
 void SourceWatch::note_defaults(Oid table, const stream::input::Relation& remote,
@@ -485,12 +529,30 @@ void SourceWatch::note_truncation(Oid table) {
   }
 }
 
+void SourceWatch::note_own_truncation(std::span<const Oid> emptied) {
+  const catalog::CatalogPtr newest = session_.env().catalogs.newest_catalog();
+  update_each(is_any, [&](Origin& origin, const catalog::Table& /*table*/) {
+    note_emptied(*origin.fingerprint, *newest, emptied);
+  });
+  follow_catalog(newest);
+}
+
 bool SourceWatch::is_owing() const {
+  if (roster_.is_pending()) {
+    return true;
+  }
   return next_window_end_ && std::ranges::any_of(saved_, [&](const auto& each) {
            const std::optional<Fingerprint>& fingerprint = find(each.first)->fingerprint;
            const catalog::Table* table = catalog_->find_table(each.first);
            return fingerprint && fingerprint->is_pending() && table != nullptr &&
                   find_owed(*fingerprint, *catalog_, *table);
+         });
+}
+
+bool SourceWatch::needs_proof() const {
+  return may_need_proof_ && std::ranges::any_of(saved_, [&](const auto& each) {
+           return each.second.fingerprint && catalog_->find_table(each.first) != nullptr &&
+                  !reason_to_prove(*each.second.fingerprint, *catalog_).empty();
          });
 }
 
@@ -502,6 +564,8 @@ void SourceWatch::save() {
     }
   }
   move_origins(unsaved_, saved_);
+  saved_checking_ = roster_.is_pending();
+  session_.update_status([&](Status& status) { status.is_checking = roster_.is_pending(); });
 }
 
 }  // namespace baton::sql::subscriptions

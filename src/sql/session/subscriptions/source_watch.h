@@ -1,5 +1,5 @@
-// Proves that the stream has all that happened to each table's source, or stops the subscription.
-// Not thread-safe.
+// Proves that the stream has all that happened to each table's source. Otherwise it makes the
+// table unproven, or stops the subscription. Not thread-safe.
 //
 // Invariant: no position is saved, and no transaction applied, unless markers or a look at the
 // publisher's catalog cover it. Where a look has shown changes that the stream has yet to pass, the
@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/session/subscriptions/column_sources.h"
+#include "sql/session/subscriptions/roster.h"
 #include "sql/session/subscriptions/row_guard.h"
 #include "stream/lookout.h"
 
@@ -30,7 +31,8 @@ class SourceWatch {
  public:
   // The tables that are `doubted` already are not judged.
   explicit SourceWatch(SubscriberSession& session, stream::TableSources sources = {},
-                       Fingerprints fingerprints = {}, stream::Doubts doubted = {});
+                       Fingerprints fingerprints = {}, stream::Doubts doubted = {},
+                       stream::TableStarts starts = {});
 
   // Call before the publisher starts its stream.
   void start(stream::Publisher& publisher);
@@ -75,6 +77,8 @@ class SourceWatch {
   void note_defaults(Oid table, const stream::input::Relation& remote,
                      std::span<const types::Value> row);
   void note_truncation(Oid table);
+  // Call once it has been carried out, with the tables that it has emptied here.
+  void note_own_truncation(std::span<const Oid> emptied);
   void note_change(Oid table, catalog::ChangeKind kind) {
     if (const auto found = tallies_.find(table); found != tallies_.end()) [[unlikely]] {
       found->second.has_rows = true;
@@ -86,11 +90,19 @@ class SourceWatch {
     tallies_.at(table).added_to[partition] += rows_added_by(kind);
   }
 
+  // For when it cannot be told which of them a change is within.
+  void give_up_counts(Oid table);
+
+  bool is_postgresql() const { return goes_by_number_; }
   stream::Xid transaction() const { return transaction_.id; }
   std::uint64_t version() const { return version_; }
   // Whether a change there has yet to be made here.
   bool is_owing() const;
-  bool has_unsaved_changes() const { return !unsaved_.empty(); }
+  // Whether a table has been saved as unproven.
+  bool needs_proof() const;
+  bool has_unsaved_changes() const {
+    return !unsaved_.empty() || saved_checking_ != roster_.is_pending();
+  }
   // Under the subscription's lock.
   void save();
 
@@ -116,17 +128,23 @@ class SourceWatch {
   void follow_catalog(const catalog::CatalogPtr& catalog);
   void take_tallies();
   void look(Lsn position);
+  void call_roll(const stream::SourceLook& seen);
   void settle(Lsn position);
   void close_window(Origin& origin, const catalog::Table& table);
   void open_window(Fingerprint& fingerprint, Lsn end);
 
   SubscriberSession& session_;
   const stream::Doubts doubted_;
+  const stream::TableStarts starts_;
+  Roster roster_{session_};
+  std::optional<bool> saved_checking_;
+  bool may_need_proof_ = false;
   Origins saved_;
   Origins unsaved_;
   Origins open_;
   absl::flat_hash_map<Oid, Oid> by_remote_;
-  std::optional<stream::Lookout> lookout_;  // None if markers tell of everything.
+  std::optional<stream::Lookout> lookout_;  // From start().
+  bool relies_on_looks_ = false;            // Otherwise markers say when to look.
   bool goes_by_number_ = false;
   catalog::CatalogPtr catalog_;
   Lsn started_at_{};

@@ -43,6 +43,7 @@ class SubscriptionEditor {
     } else {
       alter();
     }
+    env_.engine.subscribers->cancel_proof(subscription_.oid);
     if (command_.kind != Command::Kind::kDrop) {
       ++subscription_.revision;
       catalog::write_shape(env_.catalogs, subscription_);
@@ -84,6 +85,7 @@ class SubscriptionEditor {
     }
     subscription_ = *found;
     begin_list_change();
+    env_.engine.subscribers->cancel_proof(subscription_.oid);  // It may have the lock.
     env_.transaction.lock_table(subscription_.oid, txn::TableLock::kExclusive);
     subscription_ = *find(command_.name);
     return true;
@@ -261,7 +263,7 @@ class SubscriptionEditor {
     progress.listed = listing.position;
     stream::write_progress(env_.transaction, subscription_, progress);
     if (publisher_) {
-      take_missing_fingerprints(env_, subscription_, *publisher_);
+      take_missing_fingerprints(env_, subscription_, *publisher_, Past::kVouchedFor);
     }
     for (const auto& [table, reason] : doubts) {
       doubt_table(env_, subscription_, table, reason);
@@ -397,6 +399,7 @@ class SubscriptionEditor {
       env_.block.require_alone(kRefreshing);
       Listing listing = list_tables(progress());
       const std::set<Oid> fed = fed_tables();
+      take_missing_fingerprints(env_, subscription_, *publisher_, Past::kUnwatched);
       if (!wishes.copy_again.empty()) {
         prepare_to_copy_again(env_, subscription_, *publisher_, listing.tables, wishes);
       }

@@ -5,6 +5,7 @@
 #include "runtime/idle_workers.h"
 #include "sql/session/engine.h"
 #include "sql/session/subscriptions/attempt.h"
+#include "sql/session/subscriptions/proof.h"
 
 namespace baton::sql::subscriptions {
 
@@ -42,11 +43,14 @@ void Subscribers::stop(const SqlError& reason) {
     attempt.task->interrupt(reason);
     attempt.is_outdated = true;
   }
+  for (const auto& [subscription, proof] : proofs_) {
+    proof->interrupt(reason);
+  }
 }
 
 void Subscribers::await_end() {
   std::unique_lock lock(mutex_);
-  while (!attempts_.empty()) {
+  while (!attempts_.empty() || !proofs_.empty()) {
     ended_.wait_until(lock, kNever);
   }
 }
@@ -58,6 +62,32 @@ void Subscribers::restart(Oid subscription) {
     running->second.is_outdated = true;
   }
   spawn(subscription, {});
+}
+
+void Subscribers::restart_quietly(Oid subscription) {
+  update(subscription,
+         [](Status& status) { status.awaits_slot_until = after(std::chrono::seconds(30)); });
+  restart(subscription);
+}
+
+void Subscribers::start_proof(Oid subscription) {
+  const std::scoped_lock lock(mutex_);
+  if (is_started_ && !proofs_.contains(subscription)) {
+    proofs_.emplace(subscription,
+                    runtime::spawn_on((subscription + 1) % runtime::worker_count(), [=, this] {
+                      prove_tables(engine_, subscription);
+                      const std::scoped_lock ending(mutex_);
+                      proofs_.erase(subscription);
+                      ended_.notify_all();
+                    }));
+  }
+}
+
+void Subscribers::cancel_proof(Oid subscription) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto running = proofs_.find(subscription); running != proofs_.end()) {
+    running->second->interrupt(subscription_changed());
+  }
 }
 
 void Subscribers::spawn(Oid subscription, Duration pause) {

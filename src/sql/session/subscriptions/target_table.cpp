@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "catalog/domains.h"
+#include "sql/session/subscriptions/narrowing.h"
 #include "types/likeness.h"
 #include "types/record.h"
 #include "types/utf8.h"
@@ -45,7 +46,7 @@ TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& 
       parsing_(session.parsing()),
       row_(table_.columns.size()) {
   parsing_.arena = &arena_;
-  for (const auto& [name, type, identifies] : relation.columns) {
+  for (const auto& [name, type, identifies, modifier] : relation.columns) {
     const ColumnPosition position = find_replicated_column(*catalog_, table_, name);
     if (std::ranges::count(sources_, position, &Source::position) != 0) {
       throw stream::input::violation("a column twice");
@@ -57,7 +58,9 @@ TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& 
     sources_.push_back(
         {position, &types::codec_of(own_type), identifies,
          is_indexed && raw(own_type) < catalog::kFirstUserOid,
-         type == raw(own_type) || std::min<Oid>(type, raw(own_type)) >= catalog::kFirstUserOid});
+         type == raw(own_type) || std::min<Oid>(type, raw(own_type)) >= catalog::kFirstUserOid,
+         types::TypeId{type},
+         may_narrow(table_.columns[position].type, {types::TypeId{type}, modifier})});
     if (identifies) {
       identity_.push_back(position);
     }
@@ -126,10 +129,34 @@ void TargetTable::parse(const stream::input::Cells& cells, bool Source::* only) 
   for (std::size_t i = 0; i < cells.size(); ++i) {
     if (only == nullptr || sources_[i].*only) {
       row_[sources_[i].position] = parse(cells[i], sources_[i]);
+      if (sources_[i].may_narrow) [[unlikely]] {
+        require_not_narrowed(cells[i], sources_[i]);
+      }
     }
     if (only == nullptr && cells[i].kind != Cell::kUnchanged) {
       check_domain(sources_[i].position);
     }
+  }
+}
+
+// A key counts too, since a rounded one could name another row.
+void TargetTable::require_not_narrowed(const Cell& cell, const Source& source) {
+  const Value value = row_[source.position];
+  if (value.is_null()) {
+    return;
+  }
+  const catalog::Column& column = table_.columns[source.position];
+  const types::TypeId type = column.type.id;
+  types::Context context = types::as_in_a_stream(parsing_);
+  const std::string text(
+      cell.kind == Cell::kText
+          ? cell.bytes
+          : types::to_text(source.codec->read_binary(cell.bytes, type, context), type, context));
+  if (is_narrowed(text, value, type, source.their_type, context)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   R"(column "{}" of "{}.{}" would round or cut the publisher's value)",
+                   column.name, catalog_->schema_name(table_.schema), table_.name)
+        .with_hint("Give it the type that it has there.");
   }
 }
 

@@ -37,10 +37,13 @@ class TargetTable {
     bool identifies;
     bool is_foreseen;  // It is indexed, and reading it runs no user's function.
     bool has_same_type;
+    types::TypeId their_type;
+    bool may_narrow;
   };
 
   void parse(const stream::input::Cells& cells, bool Source::* only = nullptr);
   types::Value parse(const stream::input::Cell& cell, const Source& source);
+  void require_not_narrowed(const stream::input::Cell& cell, const Source& source);
   void check_domain(catalog::ColumnPosition position);
   void fill_defaults();
   bool change_row(const catalog::WriteContext& context, const RowChange& change);

@@ -1,7 +1,8 @@
 #include "sql/session/subscriptions/views.h"
 
 #include "sql/session/subscriptions/doubts.h"
-#include "sql/session/subscriptions/subscriber_session.h"
+#include "sql/session/subscriptions/roster.h"
+#include "sql/session/subscriptions/standing.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/system_tables.h"
 
@@ -123,6 +124,10 @@ void add_origin_row(const Shown& shown, RowBuilder& rows) {
 
 void add_summary_row(const Shown& shown, RowBuilder& rows) {
   std::optional<SqlError> error = shown.status.error;
+  if (error && asks_for_refresh(*error) && shown.is_enabled &&
+      shown.status.failed_revision != shown.subscription.revision) {
+    error.reset();
+  }
   if (const stream::Doubts doubts =
           find_doubts(shown.context.view, shown.context.catalog, shown.subscription);
       !doubts.empty() && (!error || is_stop_for_doubts(*error))) {
@@ -133,17 +138,12 @@ void add_summary_row(const Shown& shown, RowBuilder& rows) {
   const bool is_ready = std::ranges::all_of(shown.starts(), [&](const auto& each) {
     return shown.state_of(each.first, each.second) == 'r';
   });
-  const bool is_checking = std::ranges::any_of(
-      find_fingerprints(shown.engine, shown.context.view, shown.subscription),
-      [&](const auto& each) {
-        return each.second.is_pending() && shown.context.catalog.find_table(each.first) != nullptr;
-      });
   rows.start({{"name", shown.subscription.name},
-              {"state", !shown.is_enabled ? "disabled"
-                        : error           ? "stopped"
-                        : !is_ready       ? "copying"
-                        : is_checking     ? "checking"
-                                          : "following"},
+              {"state",
+               !shown.is_enabled ? "disabled"
+               : error           ? "stopped"
+                                 : state_without_error(shown.engine, shown.context.view,
+                                                       shown.context.catalog, shown.subscription, !is_ready)},
               {"applied_lsn", unless_zero(shown.progress.passed)},
               {"applied_commit_time", unless_zero(shown.progress.applied_time)}});
   if (error) {
