@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "cli/backup/given_up_log.h"
 #include "log/frame.h"
 #include "txn/commit_time.h"
 #include "txn/records.h"
@@ -12,7 +13,7 @@
 namespace baton::cli {
 namespace {
 
-using replication::BackupFacts;
+using server::BackupManifest;
 
 std::string describe_passing(const txn::Passing& passing) {
   return fmt::format("{}, between commits of {} and {}", log::format_position(passing.position),
@@ -38,18 +39,18 @@ Lsn choose_passing(const txn::Timeline& timeline) {
 
 // From the last but one of those that come before any later than `time`, since the last may have
 // been taken under a slow clock.
-std::vector<BackupFacts> backups_to_read_from(std::int64_t time, const server::Vault& vault) {
-  std::vector<BackupFacts> sound;
+std::vector<BackupManifest> backups_to_read_from(std::int64_t time, const server::Vault& vault) {
+  std::vector<BackupManifest> sound;
   for (const Lsn backup : vault.backups()) {
     if (const auto manifest = server::unless_damaged([&] { return vault.read_manifest(backup); })) {
-      sound.push_back(manifest->facts);
+      sound.push_back(*manifest);
     }
   }
   if (const std::vector<Lsn> all = vault.backups(); sound.empty() && !all.empty()) {
     vault.read_manifest(all.back());  // To say what is wrong.
   }
   const auto later =
-      std::ranges::find_if(sound, [&](const auto& each) { return each.time > time; });
+      std::ranges::find_if(sound, [&](const auto& each) { return each.facts.time > time; });
   sound.erase(sound.begin(), later - std::min<std::ptrdiff_t>(2, later - sound.begin()));
   return sound;
 }
@@ -65,18 +66,33 @@ Lsn position_at(std::int64_t time, const server::Vault& vault, const Archive& ar
   txn::Timeline timeline(time);
   std::optional<SqlError> obstacle;  // Where the log stopped before it had passed the time.
   Lsn reached{};
-  for (const BackupFacts& backup : backups_to_read_from(time, vault)) {
+  const std::vector<BackupManifest> backups = backups_to_read_from(time, vault);
+  if (backups.empty()) {
+    throw no_backup_before(vault);
+  }
+  GivenUpLog given_up(vault, backups.back());
+  std::optional<Lsn> in_given_up_log;  // Where that passes the time.
+  for (const BackupManifest& manifest : backups) {
+    const replication::BackupFacts& backup = manifest.facts;
     if (backup.end <= reached) {
       continue;
+    }
+    if (!manifest.proof.empty()) {
+      given_up.note(backup.end, replication::read_proof(manifest.proof).history.end, backup.time);
     }
     timeline.skip_to(backup.time);
     reached = backup.end;
     try {
       archive.read(backup.cluster, reached, archive.end(), [&](const Archive::Stretch& stretch) {
         for (const log::Record& record : stretch.records) {
-          if (commit_time_of(record) != 0) {
-            timeline.add(txn::decode_ending(record),
-                         stretch.number + (log::start_of(record) - stretch.position));
+          if (const std::int64_t committed = commit_time_of(record); committed != 0) {
+            const Lsn number = stretch.number + (log::start_of(record) - stretch.position);
+            given_up.note(number, record.end, committed);
+            if (!given_up.was_replaced_by(time)) {
+              timeline.add(txn::decode_ending(record), number);
+            } else if (committed > time && !in_given_up_log) {
+              in_given_up_log = number;
+            }
           }
         }
         reached = stretch.number + stretch.bytes.size();
@@ -94,6 +110,12 @@ Lsn position_at(std::int64_t time, const server::Vault& vault, const Archive& ar
   }
   if (!timeline.has_earlier()) {
     throw no_backup_before(vault);
+  }
+  if (in_given_up_log) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "for that time the archive has only commits that the cluster has given up")
+        .with_hint(fmt::format("Give a later time, or to restore those commits, the position {}.",
+                               log::format_position(*in_given_up_log)));
   }
   throw obstacle.value_or(
       SqlError(sqlstate::kObjectNotInPrerequisiteState,
