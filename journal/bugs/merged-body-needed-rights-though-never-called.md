@@ -6,8 +6,10 @@
 
 **Cause.** A merged body's needs join the statement's, which are checked whatever planning leaves out.
 
-**Fix.** A body that reads tables is not merged inside the subquery of an expression.
+**Fix.** A body is merged only for a role that may read its tables, and the plan is then that role's own.
 
-**Cost.** There such a function is called, as in 0.5.0, so no outer condition reaches its tables.
+**Failed first.** Merging no body inside the subquery of an expression, as the report proposed. A second tester showed a lookup of 1 ms that then took over 15 s, and an unread CTE that was still refused.
+
+**Cost.** Sessions of different roles no longer share such a plan.
 
 **Test.** `tests/sql/cases/routines/inlined.case`.

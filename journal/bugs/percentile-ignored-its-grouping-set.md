@@ -6,6 +6,6 @@
 
 **Cause.** Direct arguments were computed from the rows, and not from the group's keys.
 
-**Fix.** Each set gets its own copy of the argument, with NULL for the keys that it lacks. One with a correlated subquery gets 0A000 under grouping sets.
+**Fix.** Each set gets its own copy of the argument, with NULL for the keys that it lacks. A subquery in it that reads such a key gets 0A000. The first try refused any correlated one, and a second tester showed a view that this broke.
 
 **Test.** `tests/sql/cases/query/grouping.case`.

@@ -6,6 +6,6 @@
 
 **Cause.** A quote in the middle of a field starts a run that may cross lines.
 
-**Fix.** Such a run gets 22P04 if it has a line break. One after only blanks, or right after a closing quote, is still taken, since people type the first and a doubled quote under another `ESCAPE` gives the second.
+**Fix.** A run with a line break gets 22P04 if it opens or, as a second tester showed, closes in the middle of a field. One beside only blanks, or beside another quote, is still taken, since people type the first and a doubled quote under another `ESCAPE` gives the second.
 
 **Test.** `tests/sql/cases/copy/csv.case`.

@@ -8,4 +8,6 @@
 
 **Fix.** `use_tool_settings` does it for dumps, restores and checks. It leaves a role that the client's options name, and the stored role of one who is no superuser, who may need it to read anything. A dump without verifiers says so.
 
+**Failed first.** `SET ROLE NONE`. A second tester showed that a dump's own `RESET ROLE` then brought the stored role back, so that later revokes only warned. The session now logs in again with `role=none`.
+
 **Test.** `tests/e2e/test_settings_of_tools.py`.

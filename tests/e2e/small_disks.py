@@ -126,3 +126,5 @@ def roomy_cluster(start_cluster, replicas=0, **options):
     finally:
         for process in cluster.restarted:
             process.kill()
+    for ended in cluster.folder.glob("*.ended"):
+        assert set(ended.read_text().split()) <= {"137"}, f"{ended.stem} ended unasked"

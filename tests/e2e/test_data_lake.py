@@ -55,6 +55,7 @@ AWKWARD = {
     "numbers that do not fit": (
         'SELECT 0.00123::numeric(3,5) AS id, 1 AS "ID", \'NaN\'::numeric(18,2) AS unread',
         "#1, #2", [["0.00123", 1]]),
+    "a return in a name": ('SELECT 1 AS U&"a\\000D"', "#1", [[1]]),
     "a large row": ("SELECT repeat('x', 3000000) AS pdf", "length(pdf)", [[3000000]]),
     "values that look like rows": (
         "SELECT n, repeat(E'1,a\\n', 50000) AS file FROM generate_series(1, 200) n",

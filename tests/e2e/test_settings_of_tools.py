@@ -62,13 +62,36 @@ def test_so_do_a_superusers_check_and_rebuilds(standalone, setting):
             assert_fits_its_owner(standalone)
 
 
-def test_a_check_accepts_a_writers_zone_but_no_other(standalone, baton):
+@pytest.mark.parametrize("statements", [
+    "SET TimeZone = 'Europe/Oslo'; RESET TimeZone; REINDEX TABLE books.t",
+    """CREATE FUNCTION upkeep() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+         AS 'BEGIN REINDEX TABLE books.t; END'; SELECT upkeep()"""], ids=["reset", "definer"])
+def test_so_do_other_routes_to_a_rebuild(standalone, statements):
+    make_table(standalone, OF_OWNERS[2])
+    standalone.psql(statements)
+    assert_fits_its_owner(standalone)
+
+
+@pytest.mark.parametrize("owner, writer", [
+    ("LOGIN; ALTER ROLE owner SET TimeZone = 'Asia/Tokyo'", "DEFAULT"),
+    ("NOLOGIN", "'Asia/Tokyo'")],
+    ids=["an owner that only migrates", "an owner that cannot log in"])
+def test_they_go_by_a_writer_who_is_not_the_owner(standalone, owner, writer):
+    make_table(standalone, f"ALTER ROLE app SET TimeZone TO {writer}")
+    standalone.psql(f"""CREATE ROLE owner {owner}; GRANT USAGE ON SCHEMA books TO owner;
+        ALTER TABLE books.t OWNER TO owner; GRANT ALL ON books.t TO app""")
+    standalone.run(standalone.program, "check")
+    standalone.psql("REINDEX TABLE books.t")
+    assert_fits_its_owner(standalone)
+
+
+def test_a_check_names_the_writer_whose_zone_an_index_has(standalone, baton):
     make_table(standalone, "")
     standalone.psql("SET TimeZone = 'Asia/Tokyo'; REINDEX TABLE books.t")
     assert 'index "by_key"' in baton("check", env=standalone.environment()).stdout
-    standalone.psql("""CREATE USER till; ALTER ROLE till SET TimeZone = 'Asia/Tokyo';
-                       GRANT INSERT ON books.t TO till""")
-    standalone.run(standalone.program, "check")
+    standalone.psql("CREATE USER till IN ROLE app; ALTER ROLE till SET TimeZone = 'Asia/Tokyo'")
+    checked = baton("check", env=standalone.environment())
+    assert checked.returncode == 1 and 'fit the settings of role "till"' in checked.stdout
 
 
 def test_a_check_finds_what_the_previous_release_restored_wrongly(start_cluster, baton, build,
@@ -90,13 +113,18 @@ def test_a_check_finds_what_the_previous_release_restored_wrongly(start_cluster,
 
 
 def test_a_default_role_costs_a_superuser_nothing(standalone, start_cluster, tmp_path):
-    standalone.psql(APP + "CREATE ROLE books; ALTER DATABASE baton SET role = books")
+    standalone.psql(APP + """CREATE ROLE books; CREATE TABLE a (); CREATE TABLE b ();
+        GRANT SELECT ON a, b TO app WITH GRANT OPTION;
+        SET ROLE app; GRANT SELECT ON a, b TO books; RESET ROLE;
+        CREATE FUNCTION secret() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        REVOKE ALL ON FUNCTION secret FROM PUBLIC; ALTER DATABASE baton SET role = books""")
     standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
     standalone.run(standalone.program, "check")
     target = start_cluster(replicas=0)
     target.psql("CREATE ROLE books; ALTER DATABASE baton SET role = books")
     target.run(target.program, "restore", "-f", tmp_path / "dump")
-    session_of(target, "app").close()
+    with session_of(target, "app") as app, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        app.execute("SELECT secret()")
 
 
 def test_a_role_that_the_client_names_stays(standalone, baton, tmp_path):

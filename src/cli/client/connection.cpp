@@ -133,6 +133,19 @@ bool Connection::has_option(const std::string& setting) const {
       });
 }
 
+void Connection::log_in_again_with(const std::string& option) {
+  const Options options(PQconninfo(connection_.get()), PQconninfoFree);
+  Settings same;
+  for (const PQconninfoOption* each = options.get(); each->keyword != nullptr; ++each) {
+    if (each->val != nullptr) {
+      same.emplace_back(each->keyword, each->val);
+    }
+  }
+  const std::string all = fmt::format("{} -c {}", PQoptions(connection_.get()), option);
+  same.emplace_back("options", all.c_str());
+  connection_.reset(connect("", same));
+}
+
 // The kernel of a node that hangs goes on answering keepalives, so only silence gives it away.
 void Connection::await_input() {
   pollfd socket{.fd = PQsocket(connection_.get()), .events = POLLIN};

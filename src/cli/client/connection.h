@@ -72,6 +72,8 @@ class Connection {
 
   // Whether the `options` of the connection string, or PGOPTIONS, give that setting.
   bool has_option(const std::string& setting) const;
+  // Replaces the session with one that logs in with "name=value" too.
+  void log_in_again_with(const std::string& option);
 
   Address address() const;
   // Every address that the connection string named, connected or not.

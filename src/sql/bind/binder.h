@@ -60,7 +60,6 @@ struct Inlining {
   catalog::SearchPath search_path;                // The session's, in stored text too.
   std::size_t depth = 0;                          // How many bodies the binder is inside.
   std::vector<const catalog::Routine*> routines;  // One for each call so far.
-  bool is_in_expression = false;  // In a subquery of one, which planning may leave out.
 };
 
 // Names are string_views into the syntax tree, the catalog or the statement's arena.

@@ -196,7 +196,6 @@ BoundQuery bind_nested_query(Scope& scope, const ast::Query& query, const QueryP
                    scope.clause.name.substr(0, scope.clause.name.size() - 1));
   }
   const Override<std::string_view> within(scope.barrier_to_recursion, "a subquery");
-  const Override may_be_left_out(scope.binder.inlining.is_in_expression, true);
   return settle_columns(scope.binder, bind_query(scope.binder, &scope, query, place));
 }
 

@@ -401,6 +401,12 @@ ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::siz
   return index ? scope.binder.reference(scope.aggregate.keys[*index].id) : nullptr;
 }
 
+bool reads_a_rolled_up_key(const Scope& scope, const bound::Expr& expr) {
+  return std::ranges::any_of(free_columns(expr).list(), [&](ColumnId column) {
+    return key_index(scope, scope.binder.reference(column)) && !is_key_of_every_set(scope, column);
+  });
+}
+
 ExprPtr read_group(Scope& scope, const ExprPtr& expr) {
   return regroup(scope, expr, [&](const std::string& name, ColumnId id) {
     throw SqlError(sqlstate::kGroupingError,

@@ -24,4 +24,7 @@ ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::siz
 ExprPtr read_group(Scope& scope, const ExprPtr& expr);
 ExprPtr read_group_from_subquery(Scope& scope, const ExprPtr& column, int offset);
 
+// Whether it reads a column that is a key, but not of every grouping set.
+bool reads_a_rolled_up_key(const Scope& scope, const bound::Expr& expr);
+
 }  // namespace baton::sql::binding

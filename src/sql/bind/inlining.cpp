@@ -8,6 +8,7 @@
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
 #include "catalog/routine_reach.h"
+#include "catalog/virtual_table.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
@@ -185,6 +186,19 @@ bool passes_trial(const Binder& binder, const ExprList& args,
   return false;  // The call will say so, if it is ever made.
 }
 
+// The statement needs a merged body's rights even if planning leaves that part out. A call would
+// need them only if it were made.
+bool role_may_read(Binder& binder, std::span<const catalog::Need> needs) {
+  const auto* session = dynamic_cast<const catalog::SessionFacts*>(binder.session.host);
+  if (session == nullptr || needs.empty()) {
+    return true;
+  }
+  binder.statement.bound_for = session->current_role();
+  return std::ranges::all_of(needs, [&](const catalog::Need& need) {
+    return need.through_view != catalog::kNoOid || session->authority().meets(need);
+  });
+}
+
 // Those make NULL whatever equals a key, and two arguments may be equal.
 bool may_have_grouping_sets(const Routine& routine) {
   return std::ranges::any_of(std::array{"rollup", "cube", "grouping"},
@@ -272,11 +286,11 @@ RelPtr inline_rows(Binder& binder, const bound::SetCall& set) {
   ast::QueryPtr body = only_query_of(*routine);
   const auto only_reads = [&](Binder& trial, const ExprList& places) {
     const RelPtr rel = bind_rows(trial, *routine, *body, places, types).rel;
-    // The statement would need the body's rights even if the call were never made.
     return rel && !bound::usage_of(*rel).is_volatile && trial.unpopulated == nullptr &&
-           std::ranges::all_of(trial.statement.needs, [&](const catalog::Need& each) {
-             return each.privilege == catalog::kSelect && !binder.inlining.is_in_expression;
-           });
+           std::ranges::all_of(
+               trial.statement.needs,
+               [](const catalog::Need& each) { return each.privilege == catalog::kSelect; }) &&
+           role_may_read(binder, trial.statement.needs);
   };
   if (!body || !passes_trial(binder, args, only_reads)) {
     return nullptr;

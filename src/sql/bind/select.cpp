@@ -205,11 +205,11 @@ RelPtr apply_grouping(Scope& scope, RelPtr input, TargetList& targets, const Exp
   for (const bound::AggregateCall& call : std::vector(scope.aggregate.calls)) {
     for (std::size_t i = 0; call.function->ordered_set && i + 1 < call.args.size(); ++i) {
       read_group(scope, call.args[i]);
-      if (!scope.aggregate.grouping_sets.empty() &&
-          any_node(*call.args[i], [](const bound::Expr& part) {
-            return part.as<bound::Subquery>() != nullptr && !free_columns(part).empty();
+      if (any_node(*call.args[i], [&](const bound::Expr& part) {
+            return part.as<bound::Subquery>() != nullptr && reads_a_rolled_up_key(scope, part);
           })) {
-        throw unsupported("a correlated subquery in a direct argument under grouping sets");
+        throw unsupported(
+            "a subquery in a direct argument that reads a key which a grouping set lacks");
       }
     }
   }

@@ -163,8 +163,12 @@ class ExpressionShower {
     }
     if (const auto* elements = expr.as<ast::ArrayConstructor>();
         elements != nullptr && types::is_array(to.id) && !to.has_domain() &&
-        !types::holds_rows(to.id)) {
-      return cast_array(*elements, to.id);  // As it will be once it is restored.
+        !types::holds_rows(to.id) &&
+        std::ranges::all_of(elements->elements, [&](const ast::ExprPtr& each) {
+          return types_.of(*each).id == types::element_of(from.id);
+        })) {
+      // As it will be once it is restored. Mixed elements would miss the cast to their common type.
+      return cast_array(*elements, to.id);
     }
     // No index can have a cast to a composite.
     return types::holds_rows(to.id) ? show(expr)

@@ -68,7 +68,8 @@ struct StatementParts {
   bool calls_for_rows = false;                      // The result of such a one may hold rows.
   bool calls_stable_routine = false;                // Or an immutable one.
   catalog::Oid called_procedure = catalog::kNoOid;  // Whose arguments the query of CALL gives.
-  std::optional<double> wanted_rows;                // If its reader will likely stop after so many.
+  catalog::Oid bound_for = catalog::kNoOid;  // The role whose rights decided what was merged.
+  std::optional<double> wanted_rows;         // If its reader will likely stop after so many.
   std::vector<types::Type> parameters;
   std::vector<ColumnInfo> columns;          // By ColumnId.
   std::vector<catalog::Need> needs;         // The privileges that running it takes.

@@ -17,7 +17,7 @@ using Kind = SplitRow::Kind;
 }
 
 // What text and CSV share. `Syntax` has a byte that starts a special run (a backslash or a quote),
-// skip() to pass such a run, check_run() to refuse it after what its field has before it, and
+// skip() to pass such a run, check_run() to refuse it for what stands beside it, and
 // decode() for a field that had one.
 template <typename Syntax>
 class LineSplitter final : public Splitter {
@@ -54,7 +54,7 @@ class LineSplitter final : public Splitter {
       } else if (*at == syntax_.opener) {
         const char* const opened = at;
         at = syntax_.skip(at, end, last, row.inner_lines);
-        syntax_.check_run({start, opened}, {opened, at});
+        syntax_.check_run({start, opened}, {opened, at}, {at, end});
         plain = false;
       } else {
         ++at;
@@ -102,7 +102,8 @@ struct TextSyntax {
     return end - at >= 2 ? at + 2 : end;
   }
 
-  static void check_run(std::string_view /*before*/, std::string_view /*run*/) {}
+  static void check_run(std::string_view /*before*/, std::string_view /*run*/,
+                        std::string_view /*after*/) {}
 
   // Takes up to `most` digits in `base`.
   static std::optional<char> take_code(std::string_view& text, int base, std::size_t most) {
@@ -153,7 +154,10 @@ struct TextSyntax {
 
 struct CsvSyntax {
   explicit CsvSyntax(const Options& options)
-      : opener(options.quote), escape(options.escape), special(opener, escape) {}
+      : opener(options.quote),
+        escape(options.escape),
+        delimiter(options.delimiter),
+        special(opener, escape) {}
 
   bool is_escaped_pair(const char* at, const char* end) const {
     return *at == escape && end - at >= 2 && (at[1] == opener || at[1] == escape);
@@ -175,11 +179,17 @@ struct CsvSyntax {
     return end;
   }
 
-  // Two inch marks in unquoted fields would swallow every row between them.
-  void check_run(std::string_view before, std::string_view run) const {
-    if (!before.ends_with(opener) && before.find_first_not_of(" \t") != std::string_view::npos &&
+  // Two stray quotes, such as inch marks, would swallow every row between them.
+  void check_run(std::string_view before, std::string_view run, std::string_view after) const {
+    const auto is_text = [&](char c) {
+      return c != opener && c != delimiter && c != '\r' && c != '\n';
+    };
+    const auto is_blank = [&](char c) { return c != delimiter && (c == ' ' || c == '\t'); };
+    const auto last = std::find_if_not(before.rbegin(), before.rend(), is_blank);
+    const auto* const next = std::ranges::find_if_not(after, is_blank);
+    if (((last != before.rend() && is_text(*last)) || (next != after.end() && is_text(*next))) &&
         run.find_first_of("\r\n") != std::string_view::npos) {
-      throw_malformed("a quote in the middle of a field is not closed on its line",
+      throw_malformed("quotes in the middle of a field enclose a line break",
                       "Put quotes around the whole field, and double those inside it.");
     }
   }
@@ -211,6 +221,7 @@ struct CsvSyntax {
 
   char opener;
   char escape;
+  char delimiter;
   SpecialBytes special;
 };
 

@@ -34,9 +34,11 @@ class CompiledExpression final : public catalog::RowExpression {
       return compute(row, arena);
     }
     Value value;
-    const auto work = [&] { value = compute(row, arena); };
     auto& host = context_.host_as<UpkeepHost>();
-    for_index_ ? host.run_as_owner_of_key(maintained_, work) : host.run_as_owner(maintained_, work);
+    if (!writer_) {
+      writer_ = for_index_ ? host.writer_to_imitate(maintained_) : catalog::kNoOid;
+    }
+    host.run_as_owner_like(maintained_, *writer_, [&] { value = compute(row, arena); });
     return value;
   }
 
@@ -62,6 +64,7 @@ class CompiledExpression final : public catalog::RowExpression {
   const bool for_index_;
   const bool calls_for_key_;
   const catalog::Oid maintained_;
+  std::optional<catalog::Oid> writer_;
   State state_;
   const std::vector<ColumnId> layout_;
   std::vector<const Value*> columns_;

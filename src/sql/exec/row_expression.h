@@ -36,8 +36,12 @@ class UpkeepHost {
   // Runs what the relation's owner wrote, which gets none of the session's rights: not now, nor
   // later through anything that it leaves behind.
   virtual void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) = 0;
-  // The same for an index's entry, which must be the one that the owner's lookups expect.
-  virtual void run_as_owner_of_key(catalog::Oid relation, absl::FunctionRef<void()> work) = 0;
+  // The role whose settings give the index entries that the table's writers expect. None if this
+  // session's will do.
+  virtual catalog::Oid writer_to_imitate(catalog::Oid relation) = 0;
+  // As run_as_owner(), with that role's settings.
+  virtual void run_as_owner_like(catalog::Oid relation, catalog::Oid writer,
+                                 absl::FunctionRef<void()> work) = 0;
   // Runs users' functions for a key, with the settings for writing numbers and dates that keys
   // have.
   virtual void run_for_key(absl::FunctionRef<void()> work) = 0;

@@ -11,6 +11,7 @@
 #include "sql/ddl/unfinished_restore.h"
 #include "sql/exec/key_overflow.h"
 #include "sql/session/access/row_security.h"
+#include "sql/session/access/writers.h"
 #include "sql/session/old_releases/upgrade.h"
 #include "sql/session/settings/owners_settings.h"
 #include "types/scan.h"
@@ -135,20 +136,19 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
 }
 
 // A restore needs settings of its own for its statements, so there only the client's count as
-// chosen. It says when functions may have a path, and gives the restorer's apart.
-SettingsPtr Environment::with_owners_settings(SettingsPtr own, catalog::Oid relation,
-                                              bool is_for_key) const {
-  const bool is_restore = own->find("baton.restoring") == "on";
+// chosen. It says when functions may have a path, and gives the restorer's apart. A caller must not
+// choose a definer's that way.
+SettingsPtr Environment::with_login_settings(SettingsPtr own, catalog::Oid relation,
+                                             catalog::Oid writer) const {
+  const bool is_restore =
+      catalogs.acting_for() == catalog::kNoOid && own->find("baton.restoring") == "on";
   const catalog::Table* table = identity.newest().find_table(relation);
-  const bool is_superusers = is_for_key && !settings_for_others_ && identity.login().is_superuser();
-  if (table == nullptr || catalogs.acting_for() != catalog::kNoOid ||
-      (!is_restore && !is_superusers)) {
+  if (table == nullptr || (!is_restore && writer == catalog::kNoOid)) {
     return own;
   }
-  const catalog::Authority* owner =
-      identity.rights().find(Identity::role_for_upkeep(*table, identity.newest()));
-  const catalog::Role& caller = identity.login().role();
-  if (owner == nullptr || (!is_restore && owner->role().oid == caller.oid)) {
+  const catalog::Oid owner = Identity::role_for_upkeep(*table, identity.newest());
+  const catalog::Authority* model = identity.rights().find(is_restore ? owner : writer);
+  if (model == nullptr) {
     return own;
   }
   const auto is_chosen = [&](std::string_view name) {
@@ -157,34 +157,49 @@ SettingsPtr Environment::with_owners_settings(SettingsPtr own, catalog::Oid rela
              return absl::EqualsIgnoreCase(chosen.first, std::string(name));
            });
   };
-  const OwnersSettings owners{engine.options.settings, identity.rights(), owner->role(), caller,
-                              is_chosen};
+  const OwnersSettings settings_of{engine.options.settings, identity.rights(), model->role(),
+                                   identity.login().role(), is_chosen};
+  // What another role's path finds would run with the owner's rights.
   if (const auto callers = own->find(is_restore ? "baton_restore.search_path" : "search_path");
-      is_restore ? callers && !callers->empty() : !has_set("search_path")) {
-    if (const std::string path = owners.path_with(*callers); path != own->find("search_path")) {
+      model->role().oid == owner &&
+      (is_restore ? callers && !callers->empty() : !has_set("search_path"))) {
+    if (const std::string path = settings_of.path_with(*callers);
+        path != own->find("search_path")) {
       own = own->with("search_path", path);
     }
   }
-  return owners.laid_over(std::move(own));
+  return settings_of.laid_over(std::move(own));
+}
+
+catalog::Oid Environment::writer_to_imitate(catalog::Oid relation) {
+  refresh_identity();
+  const catalog::Table* table = identity.newest().find_table(relation);
+  if (imitated_ != catalog::kNoOid || table == nullptr || settings_for_others_) {
+    return imitated_;
+  }
+  return Writers(*table, identity.newest()).to_imitate(identity.login().role());
+}
+
+void Environment::imitate(catalog::Oid writer, absl::FunctionRef<void()> work) {
+  const absl::Cleanup end = [this, before = std::exchange(imitated_, writer)] {
+    imitated_ = before;
+  };
+  work();
 }
 
 void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) {
-  run_in_upkeep(relation, false, work);
-}
-
-void Environment::run_as_owner_of_key(catalog::Oid relation, absl::FunctionRef<void()> work) {
-  run_in_upkeep(relation, true, work);
+  run_as_owner_like(relation, catalog::kNoOid, work);
 }
 
 // One who replaces a function rebuilds others' indexes, and must not choose what their names mean.
-void Environment::run_in_upkeep(catalog::Oid relation, bool is_for_key,
-                                absl::FunctionRef<void()> work) {
+void Environment::run_as_owner_like(catalog::Oid relation, catalog::Oid writer,
+                                    absl::FunctionRef<void()> work) {
   require_stack_for_call();
   refresh_identity();
   const absl::Cleanup end = [this, before = std::exchange(is_in_upkeep_, true)] {
     is_in_upkeep_ = before;
   };
-  SettingsPtr own = with_owners_settings(settings.current(), relation, is_for_key);
+  SettingsPtr own = with_login_settings(settings.current(), relation, writer);
   if (!authority().owns(relation)) {
     own = settings_for_others_
               ? settings_for_others_

@@ -99,7 +99,11 @@ class Environment final : public system::Host,
   }
 
   void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) override;
-  void run_as_owner_of_key(catalog::Oid relation, absl::FunctionRef<void()> work) override;
+  catalog::Oid writer_to_imitate(catalog::Oid relation) override;
+  void run_as_owner_like(catalog::Oid relation, catalog::Oid writer,
+                         absl::FunctionRef<void()> work) override;
+  // Has writer_to_imitate() give that role meanwhile.
+  void imitate(catalog::Oid writer, absl::FunctionRef<void()> work);
   void run_for_key(absl::FunctionRef<void()> work) override;
   void run_under(const exec::KeySettings& chosen, absl::FunctionRef<void()> work) override;
   exec::KeySettings session_settings() const override;
@@ -174,6 +178,9 @@ class Environment final : public system::Host,
   }
 
   catalog::Oid current_role() const override { return identity.current_role(); }
+  bool acts_as(catalog::Oid role_or_none) const {
+    return role_or_none == catalog::kNoOid || role_or_none == current_role();
+  }
   catalog::Oid session_role() const override { return identity.session_role(); }
   const catalog::Authority& authority() const override { return identity.authority(); }
   bool may_name_any_relation() const override;
@@ -225,10 +232,9 @@ class Environment final : public system::Host,
     return frame_->later_catalog() != nullptr ? *frame_->later_catalog()
                                               : *frame_->catalog(catalogs);
   }
-  // They apply to all of a restore, and to the keys that a superuser works out for another role. A
-  // caller must not choose a definer's that way.
-  SettingsPtr with_owners_settings(SettingsPtr own, catalog::Oid relation, bool is_for_key) const;
-  void run_in_upkeep(catalog::Oid relation, bool is_for_key, absl::FunctionRef<void()> work);
+  // A restore has the owner's, and any other upkeep the writer's, if one is given.
+  SettingsPtr with_login_settings(SettingsPtr own, catalog::Oid relation,
+                                  catalog::Oid writer) const;
   void assume(std::string_view name, std::optional<std::string_view> text, bool local);
 
   runtime::Task& task_ = runtime::Task::current();
@@ -238,6 +244,7 @@ class Environment final : public system::Host,
   const exec::OtherReplicas* replicas_ = nullptr;
   decltype(Login::settings) clients_settings_;
   bool is_in_upkeep_ = false;
+  catalog::Oid imitated_ = catalog::kNoOid;
   bool is_fresh_ = false;  // await_fresh_start() has waited since forget_freshness().
   // In run_under(): the settings for upkeep of another role's table, and whether it is a trial.
   SettingsPtr settings_for_others_;

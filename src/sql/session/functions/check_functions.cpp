@@ -4,12 +4,11 @@
 
 #include "catalog/counters.h"
 #include "catalog/named_objects.h"
-#include "catalog/partitions.h"
 #include "sql/check/page_check.h"
 #include "sql/check/table_check.h"
 #include "sql/exec/row_expression.h"
+#include "sql/session/access/writers.h"
 #include "sql/session/environment.h"
-#include "sql/session/settings/owners_settings.h"
 #include "txn/graveyard.h"
 #include "txn/store.h"
 #include "txn/token.h"
@@ -43,44 +42,34 @@ Value run_check(const Call& call, Check check) {
   return types::make_array(kText, values, call.arena());
 }
 
-// An index does not record its writers' settings, and they may differ from its owner's.
-bool is_sound_for_a_writer(Environment& env, const Subject& subject, const catalog::Table& table) {
+// An index does not record its writers' settings, and they may differ among themselves. If it fits
+// another writer's than those that were tried, it is not damaged, and a rebuild could spoil it.
+void try_other_writers(Environment& env, const Subject& subject, const catalog::Table& table) {
   constexpr std::size_t kMostTries = 8;
   const catalog::Catalog& catalog = env.statement_catalog();
-  if (std::ranges::none_of(table.indexes, [](const catalog::Index& index) {
+  const Writers writers(table, catalog);
+  if (writers.kinds().size() < 2 ||
+      std::ranges::none_of(table.indexes, [](const catalog::Index& index) {
         return catalog::calls_routines(index);
       })) {
-    return false;
+    return;
   }
-  const catalog::Rights& rights = catalog.rights();
-  const std::vector<const catalog::Table*> lineage = catalog::lineage_of(catalog, table);
-  std::set<std::vector<std::pair<std::string_view, std::string_view>>> tried;
-  for (const catalog::Authority& role : rights.roles()) {
-    auto stored = rights.settings_at_login(role.role());
-    std::erase_if(stored, [](const auto& each) { return !can_change_a_result(each.first); });
-    const auto may_insert = [&](const catalog::Table* each) {
-      return (role.held_on_any_column(*each) & catalog::kInsert) != 0;
-    };
-    if (stored.empty() || role.is_superuser() ||
-        role.role().oid == rights.access(table.oid).owner ||
-        std::ranges::none_of(lineage, may_insert) || tried.size() == kMostTries ||
-        !tried.insert(stored).second) {
-      continue;
-    }
-    SettingsPtr settings = env.settings.current();
-    for (const auto& [name, text] : stored) {
-      settings = settings->with(name, text);
-    }
+  for (const catalog::Oid writer : writers.kinds() | std::views::take(kMostTries)) {
     Findings findings;
-    env.run_as(env.catalogs.acting_for(), settings, [&] {
+    env.imitate(writer, [&] {
       exec::ShapeCompiler compiler(catalog, env.functions);
       check_table({subject.store, subject.view, findings}, table, compiler);
     });
     if (findings.is_empty()) {
-      return true;
+      subject.findings.clear();
+      if (writer != writers.owner()) {
+        subject.findings.add(fmt::format(
+            R"(its indexes fit the settings of role "{}", but not those of others who may write to it)",
+            catalog.rights().name_of(writer)));
+      }
+      return;
     }
   }
-  return false;
 }
 
 Value check_relation(const Call& call, types::Oid oid) {
@@ -92,8 +81,8 @@ Value check_relation(const Call& call, types::Oid oid) {
     }
     exec::ShapeCompiler compiler(catalog, env.functions);
     check_table(subject, *table, compiler);
-    if (!subject.findings.is_empty() && is_sound_for_a_writer(env, subject, *table)) {
-      subject.findings.clear();
+    if (!subject.findings.is_empty()) {
+      try_other_writers(env, subject, *table);
     }
   });
 }

@@ -35,6 +35,7 @@ ast::QueryPtr inner_query(const ast::Statement& statement) {
 
 bool suits(const PlannedQueryPtr& planned, Environment& env, const txn::View& view) {
   return planned->plan->catalog == env.catalogs.catalog(view) &&
+         env.acts_as(planned->plan->statement.bound_for) &&
          !env.sizes.is_outgrown(planned, env.functions.statement_start, view);
 }
 

@@ -105,7 +105,8 @@ const ast::Statement& statement_of(const pl::Sql& sql) {
 bool still_holds(EmbeddedPlan& plan, const Surroundings& around,
                  const catalog::CatalogPtr& catalog) {
   const Environment& env = around.env;
-  if (plan.catalog != catalog || (plan.read_by && plan.read_by != ClockAndStyle::of(env)) ||
+  if (plan.catalog != catalog || !env.acts_as(plan.bound_for) ||
+      (plan.read_by && plan.read_by != ClockAndStyle::of(env)) ||
       (plan.path_version != env.path_version() &&
        !std::ranges::equal(plan.search_path, env.search_path()))) {
     return false;
@@ -129,7 +130,8 @@ EmbeddedPlanPtr new_plan(const Environment& env, const catalog::CatalogPtr& cata
       .catalog = catalog,
       .search_path = {env.search_path().begin(), env.search_path().end()},
       .path_version = env.path_version(),
-      .read_by = statement.reads_session ? std::optional(ClockAndStyle::of(env)) : std::nullopt});
+      .read_by = statement.reads_session ? std::optional(ClockAndStyle::of(env)) : std::nullopt,
+      .bound_for = statement.bound_for});
 }
 
 EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,

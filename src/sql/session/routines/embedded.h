@@ -55,6 +55,7 @@ struct EmbeddedPlan {
   std::vector<std::string> search_path;
   std::uint64_t path_version = 0;
   std::optional<ClockAndStyle> read_by;  // If a literal depends on those.
+  catalog::Oid bound_for = catalog::kNoOid;
 
   // Either a simple expression,
   std::optional<exec::ScalarExpression> expression;

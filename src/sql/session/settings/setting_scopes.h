@@ -30,9 +30,12 @@ class SettingScopes {
 
   // No text means the value at login.
   void set(std::string_view name, std::optional<std::string_view> text, bool local) {
-    const std::string_view value = text.value_or(at_login_->find(name).value_or(""));
     const bool is_new = !state_.current->find(name);
-    change([&](const Settings& settings) { return settings.with(name, value); }, local);
+    change(
+        [&](const Settings& settings) {
+          return text ? settings.with(name, *text) : settings.reset_to(*at_login_, name);
+        },
+        local);
     if (is_new) {  // As in PostgreSQL, an application's setting outlasts its value, and is then
                    // empty.
       after_rollback_ =

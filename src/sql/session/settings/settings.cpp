@@ -52,6 +52,16 @@ const SettingsPtr& Settings::defaults() {
 }
 
 SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
+  return copy_with(name, text);
+}
+
+SettingsPtr Settings::reset_to(const Settings& earlier, std::string_view name) const {
+  const std::shared_ptr<Settings> next = copy_with(name, earlier.find(name).value_or(""));
+  next->times_set_[fold_name(name)] = earlier.times_set(name);
+  return next;
+}
+
+std::shared_ptr<Settings> Settings::copy_with(std::string_view name, std::string_view text) const {
   if (name.find('=') != std::string_view::npos) {  // A role's settings are kept as name=value.
     throw SqlError(sqlstate::kInvalidName, "invalid configuration parameter name \"{}\"", name);
   }
@@ -113,12 +123,13 @@ SettingsPtr Settings::for_replication() const {
   return next;
 }
 
+std::uint64_t Settings::times_set(std::string_view name) const {
+  const auto found = times_set_.find(fold_name(name));
+  return found != times_set_.end() ? found->second : 0;
+}
+
 bool Settings::was_set_since(const Settings& earlier, std::string_view name) const {
-  const auto times = [key = fold_name(name)](const Settings& each) {
-    const auto found = each.times_set_.find(key);
-    return found != each.times_set_.end() ? found->second : 0;
-  };
-  return times(*this) != times(earlier) || find(name) != earlier.find(name);
+  return times_set(name) != earlier.times_set(name) || find(name) != earlier.find(name);
 }
 
 std::string_view canonical_setting_name(std::string_view name) {

@@ -96,6 +96,8 @@ class Settings {
   // A name with a dot in it is the application's own, and takes any text.
   SettingsPtr with(std::string_view name, std::string_view text) const;
   SettingsPtr with(AssumedRoles roles) const;
+  // With the value that it had in `earlier`, or else an empty one, and as if not set since.
+  SettingsPtr reset_to(const Settings& earlier, std::string_view name) const;
   SettingsPtr without(std::string_view name) const;  // For an application's own.
   // It reports version 16, since PostgreSQL's subscriber keeps `origin = none` from an older
   // server.
@@ -111,6 +113,9 @@ class Settings {
   const SettingValues& values() const { return values_; }
 
  private:
+  std::shared_ptr<Settings> copy_with(std::string_view name, std::string_view text) const;
+  std::uint64_t times_set(std::string_view name) const;
+
   SettingValues values_;
   std::map<std::string, std::string> changed_;  // By name in lower case.
   std::map<std::string, std::uint64_t> times_set_;
