@@ -166,3 +166,34 @@ def test_a_wait_does_not_outlast_a_wait_for_the_client(three):
         assert outcome(reader) is None
         wire.get_result()
         wire.exit_pipeline_mode()
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT stable() FROM (SELECT set_config('baton.fresh_reads', 'on', true) OFFSET 0) s",
+    "BEGIN ISOLATION LEVEL SERIALIZABLE; CALL turn_on(1)"])
+def test_no_routine_reads_a_snapshot_from_before_it_was_turned_on(three, statement):
+    three.psql(f"""CREATE FUNCTION stable() RETURNS int STABLE LANGUAGE sql AS '{COUNT}' {FRESH};
+        CREATE FUNCTION volatile() RETURNS int LANGUAGE sql AS 'SELECT stable()' {FRESH};
+        CREATE PROCEDURE turn_on(unused int) LANGUAGE plpgsql
+            AS 'BEGIN SET LOCAL baton.fresh_reads = on; PERFORM FROM t; END'""")
+    three.wait_for_replicas()
+    with three.connect(2) as reader:
+        assert reader.execute("SELECT volatile()").fetchall() == [(0,)]
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="baton.fresh_reads"):
+            reader.execute(statement)
+
+
+@pytest.mark.parametrize("clause, first", [
+    (FRESH, ""), ("", "SET LOCAL baton.fresh_reads = on;"),
+    ("", "PERFORM set_config(''baton.fresh_reads'', ''on'', true);")])
+def test_a_kept_plan_calls_no_function_without_asking(three, clause, first):
+    three.psql(f"""CREATE FUNCTION callee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        CREATE FUNCTION caller() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN {first} RETURN callee(); END' {clause}""")
+    three.wait_for_replicas()
+    with three.connect(2) as reader:
+        reader.execute("SELECT caller(), caller()")
+        reader.execute("SET baton.fresh_reads_timeout = '200ms'")
+        with both_paused(three, 0, 1), pytest.raises(
+                psycopg.errors.ObjectNotInPrerequisiteState, match="fresh read"):
+            reader.execute("SELECT caller()")

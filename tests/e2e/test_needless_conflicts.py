@@ -7,7 +7,6 @@ import asyncpg
 import pytest
 from harness import wait_until
 from psycopg.errors import SerializationFailure
-from small_disks import move_to_small_disk, needs_own_mounts
 from test_side_tree import WIDE, share_apart
 from waiting import outcome, send, until_waiting
 
@@ -29,27 +28,25 @@ def after_a_wait(standalone, other, change, send_statement):
     other.execute("COMMIT")
 
 
-@needs_own_mounts
 @pytest.mark.parametrize("level, change", [
     ("SERIALIZABLE", "DECLARE c CURSOR FOR SELECT 1; UPDATE t SET body = reverse(body)"),
     ("REPEATABLE READ", "CREATE INDEX ON t (md5(body))"),
     ("REPEATABLE READ", "ALTER TABLE t ALTER n TYPE bigint")])
-def test_a_move_since_the_snapshot_is_no_change(standalone, level, change):
-    move_to_small_disk(standalone, 0, megabytes=1200)  # A move waits for a share of it to be free.
-    writer, locker = standalone.connect(), standalone.connect()
+def test_a_move_since_the_snapshot_is_no_change(roomy_node, level, change):
+    writer, locker = roomy_node.connect(), roomy_node.connect()
     load = f"INSERT INTO t SELECT g, 0, {WIDE} FROM generate_series"
     writer.execute(f"CREATE TABLE t (id int PRIMARY KEY, n int, body text); {load}(2, 4000, 2) g")
     # The lock passes straight to the locker, so the move cannot begin before the snapshot.
-    after_a_wait(standalone, writer,
+    after_a_wait(roomy_node, writer,
                  f"ALTER TABLE t ALTER body SET STORAGE EXTERNAL; {load}(1, 4000, 2) g",
                  lambda: send(locker, "BEGIN; LOCK TABLE t IN SHARE MODE"))
     assert outcome(locker) is None
     writer.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT pg_export_snapshot()")
-    before = share_apart(standalone, "t")
+    before = share_apart(roomy_node, "t")
     locker.execute("ROLLBACK")
-    wait_until(lambda: share_apart(standalone, "t") > before + 0.1, "the values are copied")
+    wait_until(lambda: share_apart(roomy_node, "t") > before + 0.1, "the values are copied")
     writer.execute(f"{change}; COMMIT")
-    assert standalone.rows("SELECT count(*) FROM t WHERE length(body) = 960") == [(4000,)]
+    assert roomy_node.rows("SELECT count(*) FROM t WHERE length(body) = 960") == [(4000,)]
 
 
 def test_a_rollback_in_the_background_is_no_change(sessions):
@@ -81,7 +78,9 @@ def test_an_insert_that_does_nothing_has_written_nothing(sessions):
         one.execute("SELECT 1; COMMIT")
 
 
-def test_a_statement_with_a_handler_runs_again(standalone, sessions):
+@pytest.mark.parametrize("statement", [
+    "SELECT pay()", "EXPLAIN ANALYZE UPDATE accounts SET n = n + 1 WHERE n >= 0"])
+def test_a_statement_with_a_handler_or_a_plan_runs_again(standalone, sessions, statement):
     payer, other = sessions
     payer.execute("""CREATE TABLE accounts (id int PRIMARY KEY, n int);
         INSERT INTO accounts VALUES (1, 0);
@@ -89,7 +88,7 @@ def test_a_statement_with_a_handler_runs_again(standalone, sessions):
             UPDATE accounts SET n = n + 1 WHERE id = 1;
             BEGIN PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN END; END$$""")
     after_a_wait(standalone, other, "UPDATE accounts SET n = n + 1",
-                 lambda: send(payer, f"{BEGIN}; SELECT pay(); COMMIT"))
+                 lambda: send(payer, f"{BEGIN}; {statement}; COMMIT"))
     assert outcome(payer) is None
     assert standalone.rows("SELECT n FROM accounts") == [(2,)]
 

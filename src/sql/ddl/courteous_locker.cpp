@@ -23,9 +23,9 @@ CourteousLocker::CourteousLocker(const Context& context, IfNoOrderWorks last_res
 void CourteousLocker::run(absl::FunctionRef<void()> step) {
   const txn::Savepoint start = transaction_.savepoint();
   while (const std::optional<GaveWay> gave_way = try_step(step)) {
+    session_.restore();
     transaction_.rollback_to(start, txn::Rollback::kInternal);
     context_.session.rolled_back_to_savepoint();
-    session_.restore();
     holding_since_.reset();
     const Duration waited = std::exchange(waited_, {});
     if (gave_way->was_deadlocked) {

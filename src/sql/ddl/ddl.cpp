@@ -178,10 +178,10 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
         throw;
       }
     }
+    session.restore();
     transaction.rollback_to(runs_own_transactions(statement) ? txn::Savepoint() : start,
                             txn::Rollback::kInternal);
     context.session.rolled_back_to_savepoint();
-    session.restore();
     runtime::yield_point();
   }
 } catch (SqlError& error) {

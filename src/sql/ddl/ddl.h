@@ -19,7 +19,8 @@ namespace baton::sql::ddl {
 struct SessionMark {
   // Whether nothing has happened since that restore() cannot undo, such as a setval().
   std::function<bool()> can_restore;
-  // Puts back the settings, the notifications, currval and lastval.
+  // Puts back all that a savepoint would, and currval and lastval. Call it before the rows are
+  // undone, since it closes cursors.
   std::function<void()> restore;
 };
 

@@ -14,6 +14,7 @@
 #include "sql/session/access/writers.h"
 #include "sql/session/old_releases/upgrade.h"
 #include "sql/session/settings/owners_settings.h"
+#include "txn/commit_order.h"
 #include "types/scan.h"
 
 namespace baton::sql {
@@ -344,13 +345,25 @@ const catalog::Catalog& Environment::catalog_of_routines() {
 }
 
 void Environment::await_fresh_start() {
-  if (is_fresh_ ||
-      (transaction.isolation() == txn::Isolation::kRepeatableRead && transaction.has_snapshot())) {
+  if (transaction.isolation() == txn::Isolation::kRepeatableRead && transaction.has_snapshot()) {
     return;
   }
-  const std::optional<Duration> timeout = settings.values().fresh_read_timeout;
-  engine.store.fresh_reads().await(timeout ? after(*timeout) : kNever);
-  is_fresh_ = true;
+  if (!is_fresh_) {
+    const std::optional<Duration> timeout = settings.values().fresh_read_timeout;
+    engine.store.fresh_reads().await(timeout ? after(*timeout) : kNever);
+    is_fresh_ = true;
+  }
+  if (!fresh_from_) {
+    fresh_from_ = engine.store.order().published()->position;
+  }
+}
+
+void Environment::require_fresh(const txn::View& view) const {
+  if (!engine.store.is_primary() && (!fresh_from_ || view.position() < *fresh_from_)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "baton.fresh_reads was turned on after this query's snapshot was taken")
+        .with_hint("Set it for the session or the role.");
+  }
 }
 
 void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
@@ -508,6 +521,9 @@ void Environment::set(std::string_view name, std::optional<std::string_view> tex
       throw unsupported("plpgsql.extra_errors");
     }
     settings.set(name, text, local);
+    if (running_body != nullptr && settings.values().reads_fresh && !fresh_from_) [[unlikely]] {
+      await_fresh_start();  // Its next expression may take no view, and still call a function.
+    }
   }
 }
 

@@ -61,7 +61,14 @@ class Environment final : public system::Host,
   // One such wait serves until the session has heard from its client, run one of its statements,
   // or let others act: by a sleep, an advisory lock or a procedure's commit. Each calls this.
   void forget_freshness() { is_fresh_ = false; }
-  // A statement's view. It can wait as above.
+  // Call as each of the client's steps begins.
+  void note_step() {
+    fresh_from_ = settings.values().reads_fresh ? std::optional(Lsn{}) : std::nullopt;
+  }
+  // For a routine's query. Throws 0A000 if the running statement has turned fresh reads on, but
+  // only after it took that snapshot.
+  void require_fresh(const txn::View& view) const;
+  // A statement's view. It can wait as await_fresh_start() does.
   txn::View open_view(txn::Transaction::Intent intent) {
     if (settings.values().reads_fresh) [[unlikely]] {
       await_fresh_start();
@@ -246,6 +253,8 @@ class Environment final : public system::Host,
   bool is_in_upkeep_ = false;
   catalog::Oid imitated_ = catalog::kNoOid;
   bool is_fresh_ = false;  // await_fresh_start() has waited since forget_freshness().
+  std::optional<Lsn> fresh_from_ =
+      Lsn{};  // The earliest snapshot that is fresh for this step, if any.
   // In run_under(): the settings for upkeep of another role's table, and whether it is a trial.
   SettingsPtr settings_for_others_;
   routines::CompiledCache* compiled_routines_ = nullptr;

@@ -141,6 +141,7 @@ void Session::begin_step(const SqlText& text, Step step) {
   } else if (timer_.is_pending()) {
     timer_.mark(types::current_timestamp());
   }
+  env_.note_step();
   env_.replies.begin_step();
   env_.use_newest_catalog();
   env_.block.ensure_started();

@@ -49,6 +49,11 @@ POINT = "SELECT * FROM t WHERE id = {k}"
 RANGE = "SELECT * FROM t WHERE id BETWEEN {lo} AND {hi}"
 FEW = f"id BETWEEN 0 AND {KEYS}"
 INDEX = "CREATE INDEX ON t (g)"
+AFTER_A_LOCK = [f"{start}SELECT v FROM t WHERE id = 0 FOR SHARE | {read}"
+                for start in ("", "DECLARE c{v} CURSOR FOR SELECT 1 | ")
+                for read in ("TABLE w", "TABLE w", "TABLE x", "SELECT * FROM u WHERE id = {k}",
+                             "SELECT {k}::d", "SELECT (NULL::shape).*",
+                             "SAVEPOINT a | INSERT INTO c VALUES ({v}, {k}) | ROLLBACK TO a")]
 
 
 def routine(head: str, body: str) -> str:
@@ -252,4 +257,29 @@ THEMES = {
          "COMMENT ON TABLE u IS '{v}'", "ALTER TABLE u ALTER v SET DEFAULT {v}",
          "ALTER TABLE u SET (row_order = insertion)", "ALTER TABLE u SET (row_order = key)",
          f"DROP TABLE u | {table('u')[0]}"]),
+    # A lock takes the reader past a commit that also changes the schema, or a cursor is open.
+    "locks beside schema changes": Theme([
+        *table("t", rows=20), *table("u", rows=20), "CREATE VIEW w AS SELECT 0 AS n",
+        "CREATE TABLE c (id int PRIMARY KEY, g int REFERENCES u)", "CREATE DOMAIN d AS int",
+        "CREATE TABLE shape (a int)"], ["t", "u", "w", "c"],
+        [*AFTER_A_LOCK, POINT, "TABLE w", "SELECT {k}::d", "SELECT (NULL::shape).*"],
+        [*AFTER_A_LOCK, *changes("u"), "DELETE FROM c WHERE g = {k}",
+         "UPDATE t SET v = v + 1 WHERE id = 0 | INSERT INTO c VALUES ({v}, {k})"],
+        [f"UPDATE t SET v = {{v}} WHERE id = 0 | {change}" for change in (
+            *["CREATE OR REPLACE VIEW w AS SELECT {v} AS n"] * 4, "CREATE TABLE x (id int)",
+            "DROP TABLE x", "ALTER TABLE shape ADD b int", "ALTER TABLE shape DROP b",
+            "ALTER DOMAIN d ADD CONSTRAINT one CHECK (VALUE <> {k})",
+            "ALTER DOMAIN d DROP CONSTRAINT one", put("u"), put("u"))]),
+    # A snapshot moves after its own schema changes, and what they built must fit the newest rows.
+    "migrations": Theme([
+        *table("t", rows=20), *table("u", rows=20), "CREATE INDEX i ON t (g)",
+        "CREATE MATERIALIZED VIEW m AS SELECT sum(v) FROM t"], ["t", "u", "m"],
+        [POINT, "SELECT * FROM u WHERE id = {k}", "SELECT * FROM t WHERE g = {k}", "TABLE m"],
+        [*changes("t"), *changes("u"),
+         *(f"SELECT * FROM u WHERE id = {{k}} | {change} | SELECT * FROM t WHERE g = {{j}}"
+           for change in ("REINDEX INDEX i", "ALTER TABLE t ALTER v TYPE int USING v + 1",
+                          "LOCK TABLE t IN SHARE MODE | REFRESH MATERIALIZED VIEW m",
+                          "COMMENT ON TABLE m IS '{v}' | UPDATE t SET v = v + 1 WHERE id = {k}",
+                          "SAVEPOINT a | CREATE UNIQUE INDEX ON t (g) | ROLLBACK TO a"))],
+        blind("t") + blind("u")),
 }

@@ -163,13 +163,10 @@ ddl::SessionMark mark_session(Environment& env) {
   return {[&env, effects = env.replies.lasting_effects()] {
             return effects == env.replies.lasting_effects();
           },
-          [&env, drawn = std::make_shared<catalog::Session::DrawnValues>(env.catalogs),
-           notified = env.notifications.mark(), settings = env.settings.mark()] {
+          [drawn = std::make_shared<catalog::Session::DrawnValues>(env.catalogs),
+           undo = env.block.mark_attempt()] {
+            undo();
             drawn->restore();
-            env.notifications.rollback_to(notified);
-            if (env.settings.current() != settings.current) {
-              env.settings.rollback_to(settings);
-            }
           }};
 }
 

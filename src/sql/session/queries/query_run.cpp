@@ -113,6 +113,10 @@ QueryRun::QueryRun(Environment& env, const txn::View& view, PlannedQueryPtr plan
 }
 
 void QueryRun::start(std::span<const types::Value> parameters) {
+  if (env_.running_body != nullptr && env_.settings.values().reads_fresh &&
+      !planned_->plan->statement.needs.empty()) [[unlikely]] {
+    env_.require_fresh(view_);
+  }
   reader_ = env_.frame().reader;
   settings_version_ = env_.settings.version();
   if (planned_->spare_executions.empty()) {

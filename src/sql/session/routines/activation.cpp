@@ -66,6 +66,9 @@ Activation::Activation(Environment& session, const catalog::Routine& routine, co
     if (env.settings.values().reads_fresh && !caller_reads_fresh) {
       require_own_snapshots(env, routine);
     }
+    if (env.settings.values().reads_fresh && routine.is_volatile()) {
+      env.await_fresh_start();  // An expression may take no view, and still call a function.
+    }
   }
   const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
   compiled = routine.oid == catalog::kNoOid

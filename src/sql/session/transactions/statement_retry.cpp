@@ -14,7 +14,8 @@ constexpr Duration kTimeForRetries = std::chrono::seconds(1);
 
 bool can_run_twice(const ast::Statement& statement) {
   return statement.as<ast::QueryPtr>() != nullptr || statement.as<ast::Execute>() != nullptr ||
-         statement.as<ast::Call>() != nullptr || statement.as<ast::Do>() != nullptr;
+         statement.as<ast::Call>() != nullptr || statement.as<ast::Do>() != nullptr ||
+         statement.as<ast::Explain>() != nullptr;
 }
 
 bool may_rest_on_rows(const SqlError& error) {

@@ -360,6 +360,12 @@ void TransactionBlock::mark_statement() {
   std::get<RowsAndLocks::Mark>(statement_mark_->parts).whose = txn::Rollback::kRetry;
 }
 
+std::function<void()> TransactionBlock::mark_attempt() {
+  TransactionParts::Mark mark = parts_.mark();
+  std::get<RowsAndLocks::Mark>(mark).whose.reset();
+  return [this, mark = std::move(mark)] { parts_.rollback_to(mark); };
+}
+
 void TransactionBlock::undo_statement() { undo_to(*statement_mark_); }
 
 void TransactionBlock::undo_to(const Savepoint& savepoint) {

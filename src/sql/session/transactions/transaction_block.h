@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -87,6 +88,9 @@ class TransactionBlock {
   bool has_statement_mark() const { return statement_mark_.has_value(); }
   void undo_statement();
   void forget_statement_mark() { statement_mark_.reset(); }
+
+  // For a schema change's attempt. The result puts back every part but the rows and locks.
+  std::function<void()> mark_attempt();
 
   void import_snapshot(std::string_view token);
   std::string export_snapshot(const txn::View& view);

@@ -2,6 +2,7 @@
 // in every savepoint, every rollback to one, and every transaction's end.
 #pragma once
 
+#include <optional>
 #include <tuple>
 #include <utility>
 
@@ -47,10 +48,15 @@ class PartList {
 struct RowsAndLocks {
   struct Mark {
     txn::Savepoint savepoint;
-    txn::Rollback whose = txn::Rollback::kUser;
+    std::optional<txn::Rollback> whose =
+        txn::Rollback::kUser;  // None leaves the rows to its maker.
   };
   Mark mark() { return {transaction.savepoint()}; }
-  void rollback_to(const Mark& mark) { transaction.rollback_to(mark.savepoint, mark.whose); }
+  void rollback_to(const Mark& mark) {
+    if (mark.whose) {
+      transaction.rollback_to(mark.savepoint, *mark.whose);
+    }
+  }
   void end_transaction(bool /*committed*/) {}
 
   txn::Transaction& transaction;
