@@ -73,6 +73,32 @@ void stamp_commit(Ending& commit, const Snapshot& before, ClusterVersion version
   }
 }
 
+bool changes_boot(const Snapshot& before, const Ending& commit) {
+  return before.clock.boot != 0 && commit.clock.boot != 0 && commit.clock.boot != before.clock.boot;
+}
+
+std::int64_t proven_time(const Snapshot& last, ClusterVersion version) {
+  Ending now{};
+  stamp_commit(now, last, version);
+  return changes_boot(last, now) ? last.commit_time : now.commit_time - now.clock_step;
+}
+
+// The old primary's clock ran on for a while, which the new one's may show again. One that could
+// not commit may have answered for longer, which matters only if the new one is plainly behind.
+void Timeline::add_from_another_boot(const Ending& commit, Lsn position) {
+  constexpr std::int64_t kLongestStall = 15'000'000;
+  constexpr std::int64_t kLongestFailover = 60'000'000;
+  const std::int64_t after = commit.commit_time;
+  if (const std::int64_t before = last(); last_ && before <= time_) {
+    const bool has_run_on = time_ < before + (after < before ? kLongestStall : kLongestSilence);
+    const bool is_in_doubt = !has_run_on && after - before > kLongestFailover;
+    if (has_run_on || time_ < after) {
+      passings_.push_back({position, before, after, is_in_doubt, is_in_doubt});
+    }
+  }
+  skip_to(after);
+}
+
 // A step may have come at any moment between the two. So the clock may have run on from the first,
 // or up to the second, for all of the time that has really passed.
 void Timeline::add(const Ending& commit, Lsn position) {

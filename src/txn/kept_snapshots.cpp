@@ -348,8 +348,8 @@ void KeptSnapshots::arrange_versions_for(const Snapshot& snapshot) {
   }
 }
 
-void KeptSnapshots::take_over() {
-  table_.pin_all();
+void KeptSnapshots::take_over(const Snapshot& newest) {
+  table_.pin_all(proven_time(newest, core_.log.version()));
   for (const KeptSnapshot& kept : table_.list()) {
     arrange_versions_for(kept.snapshot);
   }

@@ -71,7 +71,7 @@ class KeptSnapshots {
   std::string token_of(const KeptSnapshot& kept) const;
 
   // Call once, as this node becomes the primary and before its floor can rise.
-  void take_over();
+  void take_over(const Snapshot& newest);
   // On a primary: ends those whose time is up.
   void expire();
   void set_forwarder(Forwarder forwarder);

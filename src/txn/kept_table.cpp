@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/schedule_point.h"
+#include "txn/commit_time.h"
 
 namespace baton::txn {
 namespace {
@@ -62,20 +63,21 @@ Lsn KeptTable::changed_at() {
   return changed_at_;
 }
 
-std::unique_ptr<KeptTable::Holder> KeptTable::hold(const KeptSnapshot& kept) {
+std::unique_ptr<KeptTable::Holder> KeptTable::hold(const KeptSnapshot& kept, std::int64_t now) {
   auto holder = std::make_unique<Holder>(Holder{"snapshot " + kept.name});
   std::optional<Pin> pin = pins_.pin(std::make_shared<Snapshot>(kept.snapshot), holder->label);
   if (!pin) {
     return nullptr;
   }
   holder->pin.emplace(*std::move(pin));
+  holder->lasts_until = after(std::chrono::microseconds(kept.expires_at - now));
   return holder;
 }
 
-void KeptTable::pin_all() {
+void KeptTable::pin_all(std::int64_t proven_now) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [name, kept] : live_) {
-    holders_[name] = hold(kept);
+    holders_[name] = hold(kept, proven_now);
   }
 }
 
@@ -92,7 +94,7 @@ KeptTable::Outcome KeptTable::keep(KeptSnapshot kept) {
   } else if (live_.size() >= kMaxKeptSnapshots) {
     return Outcome::kTooMany;
   }
-  std::unique_ptr<Holder> holder = hold(kept);
+  std::unique_ptr<Holder> holder = hold(kept, wall_micros());
   if (!holder) {
     return Outcome::kBelowFloor;
   }
@@ -105,7 +107,7 @@ KeptTable::Outcome KeptTable::keep(KeptSnapshot kept) {
     }
     return Outcome::kBelowFloor;
   }
-  holders_.try_emplace(kept.name, std::move(holder));
+  holders_.insert_or_assign(kept.name, std::move(holder));
   return Outcome::kKept;
 }
 
@@ -121,8 +123,15 @@ bool KeptTable::drop(const std::string& name, Lsn id) {
 
 void KeptTable::expire(std::int64_t now) {
   const std::scoped_lock lock(mutex_);
+  constexpr std::int64_t kLongestDoubt = 24LL * 3600 * 1'000'000;
   for (auto next = live_.begin(); next != live_.end();) {
-    if (const KeptSnapshot& kept = (next++)->second; kept.expires_at <= now) {
+    const KeptSnapshot& kept = (next++)->second;
+    if (kept.expires_at > now) {
+      continue;
+    }
+    if (const auto found = holders_.find(kept.name); found == holders_.end() || !found->second ||
+                                                     found->second->lasts_until <= Clock::now() ||
+                                                     kept.expires_at + kLongestDoubt <= now) {
       spdlog::info("the kept snapshot {} has expired", kept.name);
       end(kept, KeptSnapshot::End::kExpired);
     }

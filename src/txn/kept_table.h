@@ -55,13 +55,14 @@ class KeptTable {
 
   // ---- On a primary. None of these waits for its record to be saved. ----
 
-  // Call once, before the floor can rise.
-  void pin_all();
+  // Call once, before the floor can rise, with proven_time().
+  void pin_all(std::int64_t proven_now);
   // Adds it, or gives a new expiry to the same owner's same snapshot of that name.
   enum class Outcome { kKept, kNameTaken, kTooMany, kBelowFloor };
   Outcome keep(KeptSnapshot kept);
   // Returns false if the name has another ID by now, or has ended.
   bool drop(const std::string& name, Lsn id);
+  // A clock that has jumped ahead ends none before its lifetime is known to be over, for a day.
   void expire(std::int64_t now);
 
   // ---- For replay and checkpoints ----
@@ -78,10 +79,11 @@ class KeptTable {
   struct Holder {
     std::string label;
     std::optional<Pin> pin;
+    Deadline lasts_until{};
   };
 
   // Null if the floor has passed it.
-  std::unique_ptr<Holder> hold(const KeptSnapshot& kept);
+  std::unique_ptr<Holder> hold(const KeptSnapshot& kept, std::int64_t now);
   void end(const KeptSnapshot& kept, KeptSnapshot::End how) REQUIRES_LOCK(mutex_);
   void log_change(KeptSnapshot kept) REQUIRES_LOCK(mutex_);
   void apply(KeptSnapshot kept, Lsn position) REQUIRES_LOCK(mutex_);

@@ -10,6 +10,8 @@ namespace baton::txn {
 namespace {
 
 constexpr std::size_t kMostLeavesAtOnce = 128;
+// A new page is safe until an eighth of the pool has come after it, and others read pages too.
+constexpr std::size_t kFetchesInPool = 32;
 constexpr std::size_t kComparisonsBetweenYields = 4096;
 // Where leaves have many keys each, fetching for a few of them is enough.
 constexpr std::size_t kSamplesInLeaf = 8;
@@ -41,7 +43,7 @@ void KeyBatch::add(TreeId tree, std::string_view key) {
 std::size_t KeyBatch::fetch_leaves(tree::Forest& forest, TreeId tree,
                                    std::span<const Item> items) const {
   const std::size_t stride = 1 + items_in_leaf_ / kSamplesInLeaf;
-  const std::size_t most = std::min(kMostLeavesAtOnce, forest.pool.capacity() / 4);
+  const std::size_t most = std::min(kMostLeavesAtOnce, forest.pool.capacity() / kFetchesInPool + 1);
   std::vector<std::string_view> keys;
   for (std::size_t index = 0; index < items.size() && keys.size() < most; index += stride) {
     keys.push_back(items[index].key);

@@ -6,6 +6,7 @@
 #include "base/schedule_point.h"
 #include "tree/descent.h"
 #include "tree/latched_entry.h"
+#include "txn/commit_time.h"
 #include "txn/counter_keys.h"
 #include "txn/records.h"
 #include "txn/types.h"
@@ -80,7 +81,9 @@ std::optional<std::string> if_of_past(std::string_view key) {
 
 std::int64_t Moment::elapsed_at(const Ending& commit) const {
   const std::int64_t since = commit.commit_time - snapshot.commit_time - commit.clock_step;
-  return elapsed + (snapshot.commit_time == 0 ? 0 : std::max<std::int64_t>(since, 0));
+  return elapsed + (snapshot.commit_time == 0 || changes_boot(snapshot, commit)
+                        ? 0
+                        : std::max<std::int64_t>(since, 0));
 }
 
 void Moment::advance(const Ending& ending) {
@@ -90,8 +93,8 @@ void Moment::advance(const Ending& ending) {
 }
 
 bool PastChunk::takes(const Ending& ending) const {
-  return !is_commit(ending) ||
-         (ending.clock_step == 0 && ending.commit_time >= end_.snapshot.commit_time);
+  return !is_commit(ending) || (ending.clock_step == 0 && !changes_boot(end_.snapshot, ending) &&
+                                ending.commit_time >= end_.snapshot.commit_time);
 }
 
 bool PastChunk::is_full() const { return endings_.size() >= kFullChunkBytes; }

@@ -2,7 +2,8 @@
 //
 // A chunk is a snapshot and the endings that follow it, so it gives the snapshot at each of them.
 // Chunks lie among the counters, so they are logged, and the same on every node. They are in the
-// log's order, which within one *run* is also that of time: a step of the clock starts another run.
+// log's order, which within one *run* is also that of time: a step of the clock, or another boot,
+// starts another run.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -7,6 +7,7 @@
 
 #include "txn/commit_time.h"
 #include "txn/core.h"
+#include "txn/write_room.h"
 
 namespace baton::txn {
 namespace {
@@ -56,7 +57,22 @@ Duration RecentPast::step() {
     return forget_some() ? Duration::zero() : 24h;
   }
   catch_up();
+  show_clock();
   return trim_some() ? Duration::zero() : kRecordingInterval;
+}
+
+// An empty commit tells a successor how far this clock has got. A node that is alone has none, and
+// needs one only to start counting by a new clock.
+void RecentPast::show_clock() {
+  const Snapshot& last = recording_->tail.end().snapshot;
+  Ending now{};
+  stamp_commit(now, last, core_.log.version());
+  const bool is_due = changes_boot(last, now) ||
+                      (core_.log.leads_replicas() && std::abs(now.commit_time - last.commit_time) >
+                                                         Timeline::kLongestSilence / 2);
+  if (is_due && core_.log.saved() >= last_shown_ && !refuses_writes(core_)) {
+    last_shown_ = core_.order.append_commit(core_.order.assign_id());
+  }
 }
 
 // What an earlier primary recorded. Returns whether there may be more.
@@ -112,7 +128,8 @@ void RecentPast::resume() {
       core_.order.append_commit(core_.order.assign_id());
     }
     if (last) {
-      start.elapsed = last->end().elapsed_at({.commit_time = start.snapshot.commit_time});
+      start.elapsed = last->end().elapsed_at(
+          {.commit_time = start.snapshot.commit_time, .clock = start.snapshot.clock});
     }
     tail.emplace(last ? last->run() + 1 : 0, start, at_promotion_->through());
     stored_.add(*tail);
@@ -205,7 +222,9 @@ Snapshot RecentPast::look_up(std::int64_t time) {
       if (before.snapshot.commit_time == 0 || elapsed < tail.end().elapsed - length_) {
         return timeline.skip_to(ending.commit_time);
       }
-      timeline.add(ending, ending.position);
+      changes_boot(before.snapshot, ending) && core_.log.leads_replicas()
+          ? timeline.add_from_another_boot(ending, ending.position)
+          : timeline.add(ending, ending.position);
       if (timeline.passings().size() > passed.size()) {
         passed.emplace(ending.position, before);
       }
@@ -223,6 +242,11 @@ Snapshot RecentPast::look_up(std::int64_t time) {
   const std::optional<Passing> sole = timeline.sole_passing();
   if (!passed.empty() && (!sole || time >= tail.end().snapshot.commit_time)) {
     throw no_snapshot_then("The primary's clock went back over it, so it names no one moment.");
+  }
+  if (sole && sole->is_in_doubt) {
+    throw no_snapshot_then(
+        "It lies between two primaries, in a gap of over a minute. One's clock may have been "
+        "wrong.");
   }
   const Moment* then = sole ? &passed.at(sole->position) : nullptr;
   if (then == nullptr || then->snapshot.horizon() < core_.pins.floor()) {

@@ -44,6 +44,7 @@ class RecentPast {
 
   bool forget_some() REQUIRES_LOCK(mutex_);
   void catch_up() REQUIRES_LOCK(mutex_);
+  void show_clock() REQUIRES_LOCK(mutex_);
   void resume() REQUIRES_LOCK(mutex_);
   void add(const Ending& ending) REQUIRES_LOCK(mutex_);
   void store_tail() REQUIRES_LOCK(mutex_);
@@ -53,6 +54,7 @@ class RecentPast {
   Core& core_;
   const std::int64_t length_;  // In microseconds.
   runtime::Mutex mutex_;
+  Lsn last_shown_ GUARDED_BY_LOCK(mutex_){};
   StoredPast stored_ GUARDED_BY_LOCK(mutex_);
   std::optional<PastChunk> at_promotion_ GUARDED_BY_LOCK(mutex_);
   std::optional<log::Hold> unstored_log_ GUARDED_BY_LOCK(mutex_);

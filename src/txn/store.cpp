@@ -162,7 +162,7 @@ void Store::promote(std::chrono::milliseconds least_lost) {
       core_->past.emplace(*core_, state.snapshot, Lsn{replay_->position().value()});
     }
     core_->slots.inherit_claims();
-    core_->kept.take_over();
+    core_->kept.take_over(state.snapshot);
     storage_.borrower().allow_parts();
     core_->order.lead(state, least_lost);
   }

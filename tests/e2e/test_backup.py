@@ -542,12 +542,17 @@ extern "C" int clock_gettime(clockid_t which, timespec* time) noexcept {
 }"""
 
 
-def restart_with_clock(node, seconds_ahead, seconds_waited=0):
+def wrong_clock(folder, seconds_ahead, seconds_waited=0):
     """The second moves the time since the machine's start, and so stands in for waiting."""
-    library = node.folder / "clock.so"
+    library = folder / "clock.so"
     subprocess.run(["c++", "-shared", "-fPIC", f"-DSECONDS={seconds_ahead}", "-xc++", "-", "-o",
                     library, f"-DWAITED={seconds_waited}"],
                    input=WRONG_CLOCK, text=True, check=True)
+    return library
+
+
+def restart_with_clock(node, seconds_ahead, seconds_waited=0):
+    library = wrong_clock(node.folder, seconds_ahead, seconds_waited)
     node.stop()
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
