@@ -88,6 +88,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
       membership_(options.cluster, folder_, memory_, peers_, password_, receipts_),
       traffic_(options.store.storage.dir, options.store.storage.log_home),
       cpu_(options.cores),
+      standby_voters_(options.cluster, peers_),
       etcd_watch_(options.cluster),
       pages_(options.cluster, folder_, memory_, peers_),
       role_runner_(options.store, folder_, memory_, receipts_, door, peers_, pages_,
@@ -127,6 +128,7 @@ NodeStatus Node::status() {
   status.release = kThisRelease.name;
   status.newest_version = self.newest_version;
   std::string complaint;
+  std::string obstacle;
   {
     const ThreadLock lock(mutex_);
     const Stance stance = protocol_.stance();
@@ -142,9 +144,12 @@ NodeStatus Node::status() {
     status.partner = region.partner.name;
     status.is_standby = region.part == Part::kStandby;
     status.hears_partner = protocol_.hears_partner();
+    obstacle = region.partner.name.empty() ? "" : protocol_.obstacle();
   }
   role_runner_.describe(status);
   status.mention(!complaint.empty(), complaint);
+  // Every node of two regions may be answering queries while neither has a primary.
+  status.mention(status.detail.find(obstacle) == std::string::npos, obstacle);
   door_.describe(status);
   return status;
 }
@@ -199,6 +204,7 @@ void Node::drive(const std::stop_token& stop) {
     if (orders.beacon) {
       lock.unlock();
       send(*orders.beacon);
+      standby_voters_.step(*orders.beacon);
       lock.lock();
     }
     changed_.wait_for(lock, stop,

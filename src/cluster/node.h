@@ -26,6 +26,7 @@
 #include "cluster/recovery/memory.h"
 #include "cluster/roles/page_service.h"
 #include "cluster/roles/role_runner.h"
+#include "cluster/roles/standby_voters.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
 #include "cluster/traffic_meter.h"
@@ -137,6 +138,7 @@ class Node {
   std::optional<DeviceProbe> probe_;  // Once it has been a voter.
   std::string last_logged_;
   KeptAbroad kept_abroad_{peers_};
+  StandbyVoters standby_voters_;
 
   EtcdWatch etcd_watch_;
   PageService pages_;

@@ -191,7 +191,8 @@ void Follower::report() {
 
 // The floor may have passed this node while it had no lease. It is then held where it was.
 bool Follower::may_take_clients() {
-  return store_.has_recovered() && answered_.value() != 0 && store_.oldest_xmin() >= held_.load();
+  return store_.has_recovered() &&
+         (is_unconfirmed_ || (answered_.value() != 0 && store_.oldest_xmin() >= held_.load()));
 }
 
 void Follower::hurry() {

@@ -48,6 +48,8 @@ class Follower {
   // Whether the store has recovered, and the primary has said that it keeps what a new snapshot
   // needs. Ask only until the first yes: no client may be let in before it. From any thread.
   bool may_take_clients();
+  // There is no primary to say that. If one returns, it may end the snapshots from meanwhile.
+  void go_on_unconfirmed() { is_unconfirmed_ = true; }
 
   // Reports at once, if connected. From any thread.
   void hurry();
@@ -91,6 +93,7 @@ class Follower {
 
   std::atomic<std::uint64_t> tickets_ = 1;  // The first is for may_take_clients().
   runtime::Watermark answered_;
+  std::atomic<bool> is_unconfirmed_ = false;
   std::atomic<TxnId> held_{};  // Stored before answered_ rises.
 };
 

@@ -86,7 +86,9 @@ void Following::follow(const Duty& duty) {
     retry = std::min(lasted ? kFirstRetry : retry * 3 / 2, kLongestRetry);
     const bool in_turn = !connected_ || retry == kLongestRetry;
     pause = std::max({pause, retry, in_turn ? turn() : Duration::zero()});
+    at_home_from_ = connected_ ? after(kShutAfter) : at_home_from_;
     role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = false; });
+    catch_up_at_home(duty);
     if (!lasted) {
       keep_up_with_lenders(duty, after(std::min(Clock::now() - began, kSilenceLimit)));
     }
@@ -121,6 +123,53 @@ void Following::keep_up_with_lenders(const Duty& duty, Deadline until) try {
     throw;
   }
   spdlog::error("cannot take log from a page server: {}", error.message);
+}
+
+void Following::note_record(const Record& record) {
+  forced_in_ = record.region.part == Part::kStandby ? std::optional(record.region.forcing.epoch)
+                                                    : std::nullopt;
+}
+
+// Its own disk may have gone back, so it answers only once it has all that most of the voters have,
+// and all that any running one has. A log that lacks the last forced promotion may be given up.
+void Following::catch_up_at_home(const Duty& duty) try {
+  RoleLock lock(role_state_);
+  if (!forced_in_ || Clock::now() < at_home_from_ || keeper_.readable() || !keeper_.store() ||
+      folder_.stranded() || folder_.damaged() || peers_.self().borrows) {
+    return;
+  }
+  const Epoch forced_in = *forced_in_;
+  const Names voters = role_state_.voters;
+  lock.unlock();
+  at_home_from_ = after(kSilenceLimit);
+  log::Log& log = keeper_.store()->log();
+  std::size_t witnesses = contains(voters, peers_.self().name) ? 1 : 0;
+  for (const KnownPast& voter :
+       canvass(peers_.find_others(voters), folder_.cluster_id(), peers_.secret())) {
+    const auto is_ahead = [&] { return voter.goes_beyond(log.history().before(log.saved())); };
+    if (is_ahead()) {
+      call(duty, peers_.find(voter.name), Purpose::kRescue, [&](Channel& channel) {
+        extend_saved_log(
+            log, [](const log::Record&) { return false; }, after(kSilenceLimit), channel);
+      });
+    }
+    if (voter.opening || is_ahead()) {
+      return;
+    }
+    witnesses += voter.history.has_only_epochs() ? 0 : 1;
+  }
+  if (2 * witnesses > voters.size() &&
+      (forced_in == Epoch{} || opening_of(forced_in, log.history().before(log.saved())))) {
+    keeper_.follower().go_on_unconfirmed();
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { keeper_.set_readable_at(log.saved()); });
+  }
+} catch (const runtime::NetworkError& error) {
+  spdlog::debug("cannot take log from a voter: {}", error.what());
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kDataCorrupted) {
+    throw;
+  }
+  spdlog::error("cannot take log from a voter: {}", error.message);
 }
 
 KnownPast Following::tell_past() const {

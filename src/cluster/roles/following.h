@@ -1,6 +1,7 @@
 // The role runner's work as a replica: asking the primary for a place, and taking log or a copy
 // there. What becomes of the data that it has is for recovery/fate.h to say. A replica that borrows
 // its pages, and cannot follow, takes from the page servers the log that it needs to use them.
+// A standby's node that has long had no primary catches up with its own voters instead.
 #pragma once
 
 #include <functional>
@@ -9,6 +10,7 @@
 
 #include "cluster/folder.h"
 #include "cluster/peers/peers.h"
+#include "cluster/protocol/region_guard.h"
 #include "cluster/recovery/fate.h"
 #include "cluster/recovery/known_past.h"
 #include "cluster/roles/page_service.h"
@@ -29,6 +31,7 @@ class Following {
   // On the role runner's thread, until the duty ends.
   void follow(const Duty& duty);
 
+  void note_record(const Record& record) REQUIRES_ROLE_LOCK;
   // After hang_up(), it asks for a place again if the duty stands.
   void hang_up() REQUIRES_ROLE_LOCK;
   bool connected() const REQUIRES_ROLE_LOCK { return connected_; }
@@ -58,6 +61,7 @@ class Following {
   void take_donation(const Errand& errand, const KnownPast& own);
   void run_errand();
   void keep_up_with_lenders(const Duty& duty, Deadline until);
+  void catch_up_at_home(const Duty& duty);
   Verdict judge(const DataFacts& facts);
   void note_fate(Fate fate);
   DataFacts meet_primary(const Duty& duty, const nlohmann::json& history) const;
@@ -78,11 +82,14 @@ class Following {
   Peers& peers_;
   PageService& pages_;
   bool asks_for_copy_ = false;
+  Deadline at_home_from_ = after(kShutAfter);
   std::optional<Epoch> differs_in_;  // The primary of that epoch has another log.
 
   replication::Channel* upstream_ GUARDED_BY_ROLE_LOCK = nullptr;
   std::string upstream_name_ GUARDED_BY_ROLE_LOCK;
   std::string copy_progress_ GUARDED_BY_ROLE_LOCK;
+  // In a standby: the epoch of the last forced promotion, or zero.
+  std::optional<Epoch> forced_in_ GUARDED_BY_ROLE_LOCK;
   bool awaits_spare_ GUARDED_BY_ROLE_LOCK = false;
   std::optional<Errand> errand_ GUARDED_BY_ROLE_LOCK;
   // The role runner's thread alone writes these, under the role lock.

@@ -84,6 +84,7 @@ void RoleRunner::obey(const Orders& orders, const Record& record, const std::str
   }
   keeper_.obey(orders, record.voters);
   leading_.note_record(record);
+  following_.note_record(record);
   // A voter takes its log from the primary itself.
   const bool relayed =
       !following_.upstream().empty() && following_.upstream() != role_state_.duty.follow;
