@@ -40,14 +40,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
                                                 page_server, serial, folder, machine, zone,
                                                 never_votes, newest_version, borrows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beacon, from, incarnation, sequence, record, note,
-                                                stance, fenced, trusted, intact, promised, tip,
-                                                replayed, damaged, full, lapsed, lease_asked,
-                                                lease_granted, serial, holders, oldest_log, unheard,
-                                                lacks_etcd, sync_time, round_trip, disk_traffic,
-                                                room, device_silence, stopping, cleared, losses,
-                                                stopped, kernel, gave_up_for, rival, is_in_office,
-                                                was_open, is_in_doubt, is_excused, is_reopened)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    Beacon, from, incarnation, sequence, record, note, stance, fenced, trusted, intact, promised,
+    tip, replayed, damaged, full, lapsed, lease_asked, lease_granted, serial, holders, oldest_log,
+    unheard, lacks_etcd, sync_time, round_trip, disk_traffic, room, device_silence, stopping,
+    cleared, losses, stopped, mostly_stopped, cores, typical_sync, kernel, gave_up_for, rival,
+    is_in_office, was_open, is_in_doubt, is_excused, is_reopened)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

@@ -105,6 +105,7 @@ class Log {
   Lsn flush();
   // Since the last call. A long batch counts as several.
   std::optional<Duration> take_quickest_sync() { return writer_.take_quickest_sync(); }
+  SpentTime take_time_in_syncs() { return writer_.take_time_in_syncs(); }
 
   // `witness` is told of durable() now, and of each later one before anyone else can see it, with
   // the nonce of the newest epoch. It must not wait. Call this before anything is appended.

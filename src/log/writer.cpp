@@ -128,8 +128,10 @@ void Writer::write_batch(Lsn end, Awaited awaited) {
   const Deadline began = Clock::now();
   write_steps(*segments_, end);
   const Deadline now = Clock::now();
-  quickest_sync_.note((now - began) /
-                      static_cast<Duration::rep>(1 + (end - durable()) / kLongBatchBytes));
+  const Duration time =
+      (now - began) / static_cast<Duration::rep>(1 + (end - durable()) / kLongBatchBytes);
+  quickest_sync_.note(time);
+  time_in_syncs_.note(time);
   // The time that a long batch takes says little of how busy the disk is.
   if (awaited == Awaited::kYes && end - durable() < kUnpromptedBytes) {
     io::DiskBudget::of_this_node().note_sync(now - began, now);

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/least_time.h"
+#include "base/spent_time.h"
 #include "base/thread_mutex.h"
 #include "io/background.h"
 #include "io/memory.h"
@@ -50,6 +51,7 @@ class Writer {
   // Every byte before this is in the ring, and is durable or being written.
   Lsn batched() const { return batched_.load(); }
   std::optional<Duration> take_quickest_sync() { return quickest_sync_.take(); }
+  SpentTime take_time_in_syncs() { return time_in_syncs_.take(); }
   void set_delay(Duration delay) { delay_.store(delay); }
   // Only a primary with replicas calls this, and no other node's batches are spaced.
   void note_saved(Lsn saved) { pace_.note_saved(saved, Clock::now()); }
@@ -97,6 +99,7 @@ class Writer {
 
   Pace pace_;
   LeastTime quickest_sync_;
+  SharedSpentTime time_in_syncs_;
   ThreadMutex write_mutex_;
   io::Mapping staging_ GUARDED_BY_LOCK(write_mutex_);
   Lsn sealed_ GUARDED_BY_LOCK(write_mutex_){};  // The seal on disk vouches for the log up to here.

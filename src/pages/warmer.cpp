@@ -16,7 +16,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kFewestFramesToWarm = 8192;
+// A cache of 64 MB has a little less than that in frames.
+constexpr std::size_t kFewestFramesToWarm = (62 << 20) / Frames::kBytesEach;
 constexpr std::size_t kPagesWarmedAtOnce = 256;
 constexpr Duration kTimeToReplacePool = 10min;
 constexpr double kLeastPagesWarmedInSecond = 500;

@@ -1,31 +1,18 @@
 #include "server/machine.h"
 
-#include <absl/strings/str_split.h>
 #include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
-#include <string>
-#include <vector>
+
+#include "runtime/control_groups.h"
 
 namespace baton::server {
 namespace {
 
 namespace fs = std::filesystem;
-
-// In a container the first folders of `group` may be missing, and the top one is the container's.
-std::uint64_t lowest_limit(fs::path folder, const fs::path& group, std::string_view file) {
-  std::uint64_t lowest = UINT64_MAX;
-  for (const fs::path& step : group) {
-    folder /= step.relative_path();
-    if (std::uint64_t limit = 0; std::ifstream(folder / file) >> limit) {
-      lowest = std::min(lowest, limit);
-    }
-  }
-  return lowest;
-}
 
 int lock_segments(dl_phdr_info* object, std::size_t /*size*/, void* all_locked) {
   for (int i = 0; i < object->dlpi_phnum; ++i) {
@@ -43,15 +30,11 @@ int lock_segments(dl_phdr_info* object, std::size_t /*size*/, void* all_locked) 
 
 std::uint64_t available_memory(const fs::path& root) {
   std::uint64_t bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
-  const fs::path groups = root / "sys/fs/cgroup";
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() == 3 && fields[1].empty()) {
-      bytes = std::min({bytes, lowest_limit(groups, fields[2], "memory.max"),
-                        lowest_limit(groups, fields[2], "memory.high")});
-    } else if (fields.size() == 3 && fields[1] == "memory") {
-      bytes = std::min(bytes, lowest_limit(groups / "memory", fields[2], "memory.limit_in_bytes"));
+  for (const fs::path& group : runtime::control_groups("memory", root)) {
+    for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+      if (std::uint64_t limit = 0; std::ifstream(group / file) >> limit) {
+        bytes = std::min(bytes, limit);
+      }
     }
   }
   return bytes;

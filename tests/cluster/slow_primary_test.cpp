@@ -256,6 +256,66 @@ TEST_F(SlowPrimary, HandsOverAgainIfItsSuccessorFallsSickLater) {
   expect_one_handover(kMemoryOfSickness);
 }
 
+TEST_F(SlowPrimary, HandsOverIfItsDiskIsQuickOnlyAfterEachRefill) {
+  first->refill = 100ms;
+  world.traffic /= 10;
+  expect_one_handover();
+  EXPECT_THAT(first->process->protocol.complaint(), testing::HasSubstr("its disk"));
+}
+
+TEST_F(SlowPrimary, StaysIfItsUsualTrafficUsesUpEachRefill) {
+  first->refill = 100ms;
+  expect_none_in(2min);
+}
+
+TEST_F(SlowPrimary, StaysIfAVotersDiskAwaitsRefillsToo) {
+  first->refill = world.machines[2].refill = 100ms;
+  world.traffic /= 10;
+  expect_none_in(2min);
+}
+
+TEST_F(SlowPrimary, StaysIfItsVotersStandStillTogether) {
+  world.machines[1].nap = world.machines[2].nap = 300ms;
+  world.traffic /= 10;
+  expect_none_in(2min);
+  EXPECT_EQ(first->process->protocol.complaint(), "");
+}
+
+TEST_F(SlowPrimary, HandsOverToTheVoterThatIsWell) {
+  world.machines[1].stopped = 0.6;
+  first->link_loss = 0.05;
+  expect_one_handover(15s);
+  EXPECT_EQ(world.primary(), &world.machines[2]);
+}
+
+TEST_F(SlowPrimary, StaysIfNoVoterIsBetterOff) {
+  world.machines[1].stopped = world.machines[2].stopped = 0.6;
+  first->sync_time *= 10;
+  expect_none_in(1min);
+  EXPECT_THAT(first->process->protocol.complaint(), testing::HasSubstr("no voter is better off"));
+}
+
+TEST_F(SlowPrimary, HasTheLargerVoterForItsHeir) {
+  world.machines[2].cores = 8;
+  world.run_for(1s);
+  EXPECT_EQ(first->process->protocol.begin_switchover(""), world.machines[2].name);
+}
+
+TEST(BestVote, AmongEqualLogsHealthComesFirstAndThenSize) {
+  const Record record{.voters = {"a", "b", "c"}};
+  const auto best = [&](Fitness a, Fitness b, Lsn end_of_a = {}) {
+    return best_vote({{.name = "a", .tip = {.end = end_of_a}, .trusted = true, .fitness = a},
+                      {.name = "b", .trusted = true, .fitness = b}},
+                     record)
+        .name;
+  };
+  EXPECT_EQ(best({.cores = 4}, {.cores = 8}), "b");
+  EXPECT_EQ(best({.cores = 6}, {.cores = 8}), "a");
+  EXPECT_EQ(best({}, {.cores = 8}), "a");
+  EXPECT_EQ(best({.ails = true, .cores = 8}, {.cores = 4}), "b");
+  EXPECT_EQ(best({.ails = true, .cores = 4}, {.cores = 8}, Lsn{1}), "a");
+}
+
 TEST(SlowWatch, SyncsOfSecondsCountForAsLongAsTheyTake) {
   SlowWatch watch;
   const SlowWatch::Voters voters{.time = 300us};

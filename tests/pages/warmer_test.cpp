@@ -29,6 +29,18 @@ TEST(Warmer, APageServerReadsItsTreePagesAfterAStart) {
   EXPECT_EQ(counters.storage.tally().misses, kPages);
 }
 
+TEST(Warmer, ACacheOf64MegabytesIsWorthIt) {
+  for (const std::size_t megabytes : {48, 80}) {
+    SimDisk disk;
+    StorageOptions options = tiny_storage(disk);
+    options.memory_bytes = megabytes << 20;
+    Counters counters(options);
+    const std::size_t cache = counters.storage.pool().capacity() * Frames::kBytesEach;
+    EXPECT_EQ(cache >= 64 << 20, megabytes > 64);
+    EXPECT_EQ(counters.storage.warmer().is_worthwhile(), megabytes > 64);
+  }
+}
+
 TEST(Warmer, ANodeThatStartsWithQueuedChangesReadsItsHotPages) {
   constexpr PageId kHot{1};
   constexpr PageId kQueued{2};

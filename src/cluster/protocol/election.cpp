@@ -24,7 +24,8 @@ Vote Protocol::vote_of(const Beacon& beacon, bool bound) const {
           .trusted = beacon.trusted && !bound,
           .intact = beacon.intact && !bound,
           .stopping = beacon.stopping,
-          .cleared = beacon.cleared};
+          .cleared = beacon.cleared,
+          .fitness = fitness_of(beacon)};
 }
 
 // Until its first primary has opened, a region that was forced cannot show that its log is whole.

@@ -61,11 +61,16 @@ bool Protocol::can_carry_on(const Heard& voter) const {
          !voter.beacon.full && !has_hung_device(voter.beacon);
 }
 
-// Of those that could open at once, one that has been cleared, then one with a zone to itself, and
-// then the least to replay.
+// Of those that could open at once, one that has been cleared, then one with a zone to itself, then
+// the fitter, and then the least to replay.
 const Beacon* Protocol::find_heir(const std::string& target) const {
-  const auto merit = [this](const Beacon& of) {
-    return std::tuple(of.cleared, crowding(zones_, record_, of.from, of.from) == 0, of.replayed);
+  unsigned most_cores = 0;
+  for (const auto& [voter, heard] : voters_) {
+    most_cores = std::max(most_cores, heard.beacon.cores);
+  }
+  const auto merit = [&](const Beacon& of) {
+    return std::tuple(of.cleared, crowding(zones_, record_, of.from, of.from) == 0,
+                      fitness_of(of).rank(most_cores), of.replayed);
   };
   const Beacon* heir = nullptr;
   for (const auto& [voter, heard] : voters_) {
@@ -110,9 +115,14 @@ void Protocol::hand_over_if_others_can_elect() {
   }
 }
 
+bool Protocol::would_heir_ail() const {
+  const Beacon* heir = find_heir({});
+  return heir != nullptr && fitness_of(*heir).ails;
+}
+
 bool Protocol::should_hand_over_for_health() const {
   const Health& health = tenure_->health();
-  return health.sickness() != Sickness::kNone && !health.is_shared() &&
+  return health.sickness() != Sickness::kNone && !health.is_shared() && !would_heir_ail() &&
          !would_crowd_any_heir(zones_, record_);
 }
 

@@ -10,6 +10,8 @@ constexpr double kMostShareIfStarved = 1.0 / 3;
 constexpr double kLeastStoppedIfStarved = 0.4;
 constexpr double kLeastQueuedIfStarved = 0.75;
 constexpr double kMostStoppedIfWell = 0.15;
+constexpr double kLeastStoppedIfLate = 0.1;
+constexpr Duration kMemoryOfStops = std::chrono::seconds(2);
 constexpr Duration kStartOfTerm = std::chrono::minutes(1);
 
 }  // namespace
@@ -32,6 +34,7 @@ std::string_view describe(Sickness sickness) {
 
 void Health::on_beacon(const Beacon& beacon) {
   voters_[beacon.from] = {.sync = Duration(beacon.sync_time),
+                          .typical_sync = Duration(beacon.typical_sync),
                           .round_trip = Duration(beacon.round_trip),
                           .disk_traffic = beacon.disk_traffic,
                           .losses = beacon.losses,
@@ -52,11 +55,11 @@ void Health::step(const Facts& facts, const Record& record, const Names& voters,
 
 // A process that stands still makes its beacons late too, so that comes first.
 Sickness Health::sickness() const {
-  return starved_seconds_ >= kStarvedSeconds ? Sickness::kShortOfCpu
-         : disk_.is_slow()                   ? Sickness::kSlowDisk
-         : link_.is_slow()                   ? Sickness::kSlowLink
-         : loss_.is_lossy()                  ? Sickness::kLossyLink
-                                             : Sickness::kNone;
+  return starved_seconds_ >= kStarvedSeconds           ? Sickness::kShortOfCpu
+         : disk_.is_slow() || throttle_.is_throttled() ? Sickness::kSlowDisk
+         : link_.is_slow()                             ? Sickness::kSlowLink
+         : loss_.is_lossy()                            ? Sickness::kLossyLink
+                                                       : Sickness::kNone;
 }
 
 // Against the slower voter, since either may take over.
@@ -65,11 +68,15 @@ void Health::watch_devices(const Facts& facts, const Record& record, const Names
   SlowWatch::Voters disks;
   SlowWatch::Voters links;
   double losses = 0;
+  Duration typical_sync{};
+  bool knows_typical_sync = true;
   for (const std::string& voter : voters) {
     const Voter& its = voters_[voter];
     disks.add(its.sync, its.disk_traffic);
     links.add(its.round_trip);
     losses += its.losses;
+    typical_sync = std::max(typical_sync, its.typical_sync);
+    knows_typical_sync &= its.typical_sync != Duration::zero();
   }
   // Only reads must fall in a trial. Checkpoints go on through it, and the voters have those too.
   disk_.step(facts.quickest_sync, {facts.disk_traffic, {.in = facts.disk_just_now.in}}, disks,
@@ -77,7 +84,22 @@ void Health::watch_devices(const Facts& facts, const Record& record, const Names
   // If the load is too much for the disk as well, a trial would only hold clients up.
   link_.step(round_trip_to_a_replica(facts, record),
              {facts.network_traffic, facts.network_just_now, !disk_.is_overloaded()}, links, awake);
+  throttle_.step(facts, knows_typical_sync ? typical_sync : Duration::zero(), awake);
   loss_.step(facts, voters, losses, awake);
+  if (have_all_stood_still(voters, awake)) {
+    loss_.forget();
+  }
+}
+
+// Their answers are then late with no loss. If they stop together, neither sees that of the other.
+bool Health::have_all_stood_still(const Names& voters, Duration awake) {
+  std::size_t excused = 0;
+  for (const std::string& voter : voters) {
+    Duration& until = excused_until_[voter];
+    until = voters_[voter].stopped >= kLeastStoppedIfLate ? awake + kMemoryOfStops : until;
+    excused += awake < until ? 1 : 0;
+  }
+  return excused >= 2;
 }
 
 // Whoever takes its cores would take those of a successor on the same machine too.

@@ -1,9 +1,10 @@
 // Whether a primary that still works is so much worse off than its voters that it should hand over.
 // Part of its Tenure. Safety depends on none of this.
 //
-// A disk or a link is compared with the voters' (slow_watch.h, loss_watch.h). The CPU cannot be,
-// since they need little of it. It is short if the process keeps waiting for it, and yet gets only
-// a fraction of what its workers could use. An overloaded one waits too, but gets all of that.
+// A disk or a link is compared with the voters' (slow_watch.h, throttle_watch.h, loss_watch.h). The
+// CPU cannot be, since they need little of it. It is short if the process keeps waiting for it, and
+// yet gets only a fraction of what its workers could use. An overloaded one waits too, but gets all
+// of that.
 //
 // What only leading brings out would afflict each successor in turn. So a primary stays if a voter
 // has lately handed over for the same reason, and for as long as the sickness that it then had from
@@ -16,6 +17,7 @@
 
 #include "cluster/protocol/loss_watch.h"
 #include "cluster/protocol/slow_watch.h"
+#include "cluster/protocol/throttle_watch.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
@@ -46,6 +48,7 @@ class Health {
  private:
   struct Voter {
     Duration sync;
+    Duration typical_sync;
     Duration round_trip;
     Traffic disk_traffic;
     double losses;
@@ -55,12 +58,15 @@ class Health {
   };
 
   void watch_devices(const Facts& facts, const Record& record, const Names& voters, Duration awake);
+  bool have_all_stood_still(const Names& voters, Duration awake);
   void watch_cpu(const CpuUse& use, const std::string& kernel, const Names& voters);
   void judge_successors(const Names& voters, Duration awake);
 
   Duration began_;
   std::map<std::string, Voter> voters_;
+  std::map<std::string, Duration> excused_until_;  // For late answers, by voter.
   SlowWatch disk_;
+  ThrottleWatch throttle_;
   SlowWatch link_;
   LossWatch loss_;
   int starved_seconds_ = 0;

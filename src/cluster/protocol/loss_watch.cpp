@@ -58,6 +58,12 @@ void LossWatch::step(const Facts& facts, const Names& voters, double voters_loss
   }
 }
 
+void LossWatch::forget() {
+  losses_.clear();
+  trials_.end();
+  is_lossy_ = false;
+}
+
 void LossWatch::go_on_with_trial(const Facts& facts, int losses, Duration awake) {
   const Duration calm = trials_.go_on(facts.network_just_now, awake);
   losses_in_trial_ = calm < kTimeToResend ? 0 : losses_in_trial_ + losses;

@@ -35,6 +35,8 @@ class LossWatch {
  public:
   // `voters_losses` is the sum of what their beacons say.
   void step(const Facts& facts, const Names& voters, double voters_losses, Duration awake);
+  // The beacons that have been late so far have another cause.
+  void forget();
 
   bool is_on_trial() const { return trials_.is_under_way(); }
   bool is_lossy() const { return is_lossy_; }

@@ -380,7 +380,12 @@ void Protocol::measure(const Facts& facts) {
     late += !tenure_ && voter != record_.primary ? count : 0;
   }
   losses_.add(late, awake_);
-  stopped_ = facts.cpu ? facts.cpu->stopped : stopped_;
+  sync_seconds_.step(facts.syncs, awake_);
+  if (facts.cpu) {
+    constexpr double kSecondsRemembered = 5;
+    stopped_ = facts.cpu->stopped;
+    mostly_stopped_ += (stopped_ - mostly_stopped_) / kSecondsRemembered;
+  }
   if (awake_ > gave_up_at_ + kMemoryOfSickness) {
     gave_up_for_ = Sickness::kNone;
   }
@@ -394,8 +399,13 @@ std::string Protocol::complaint() const {
                              cluster::describe(gave_up_for_));
   }
   const Health& health = tenure_->health();
-  return std::string(cluster::describe(health.sickness())) +
-         (health.is_shared() ? ", but it stays, since the last primary was no better off" : "");
+  std::string text(cluster::describe(health.sickness()));
+  if (health.is_shared()) {
+    text += ", but it stays, since the last primary was no better off";
+  } else if (!text.empty() && would_heir_ail()) {
+    text += ", but it stays, since no voter is better off";
+  }
+  return text;
 }
 
 // While the others could elect no successor, it goes on with what it has in memory.
@@ -482,6 +492,9 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
       .cleared = !facts.on_probation,
       .losses = losses_.value(),
       .stopped = stopped_,
+      .mostly_stopped = mostly_stopped_,
+      .cores = facts.cores,
+      .typical_sync = sync_seconds_.lately().count(),
       .kernel = facts.kernel,
       .gave_up_for = gave_up_for_};
   guard_.describe(record_, beacon, now);

@@ -113,6 +113,7 @@ class Protocol {
   bool may_replace_damaged(const Facts& facts) const;
   void measure(const Facts& facts);
   bool should_hand_over_for_health() const;
+  bool would_heir_ail() const;
   bool hangs_alone() const;
   bool is_standby() const { return record_.region.part == Part::kStandby; }
   std::string why_no_election(Deadline now) const;
@@ -168,9 +169,11 @@ class Protocol {
   std::optional<std::uint64_t> device_probes_;
   Duration device_heard_{};
   Quickest sync_time_;
+  SyncSeconds sync_seconds_;
   Quickest round_trip_;
   FadingCount losses_{kVotersMemoryOfLosses};
   double stopped_ = 0;
+  double mostly_stopped_ = 0;
   Sickness gave_up_for_ = Sickness::kNone;
   Duration gave_up_at_{};
 

@@ -70,10 +70,14 @@ std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const R
 }
 
 const Vote& best_vote(const std::vector<Vote>& votes, const Record& record) {
+  const unsigned most_cores = std::ranges::max(votes, {}, [](const Vote& vote) {
+                                return vote.fitness.cores;
+                              }).fitness.cores;
   return *std::ranges::max_element(votes, {}, [&](const Vote& vote) {
     const auto earliness = record.voters.end() - std::ranges::find(record.voters, vote.name);
-    return std::tuple(vote.tip, !vote.stopping, vote.cleared, vote.trusted ? vote.replayed : Lsn{},
-                      vote.name == record.primary, earliness);
+    return std::tuple(vote.tip, !vote.stopping, vote.cleared,
+                      vote.trusted ? vote.fitness.rank(most_cores) : std::pair(false, false),
+                      vote.trusted ? vote.replayed : Lsn{}, vote.name == record.primary, earliness);
   });
 }
 

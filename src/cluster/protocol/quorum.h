@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/fitness.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
@@ -25,6 +26,7 @@ struct Vote {
   bool intact = false;
   bool stopping = false;
   bool cleared = false;
+  Fitness fitness;
 };
 
 // Returns nothing if the votes are enough, and otherwise what is missing, in an operator's words.
@@ -40,9 +42,9 @@ bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& reco
 // Whether a majority of the voters show, with no help from the note, that no disk has gone back.
 bool has_whole_majority(const std::vector<Vote>& votes, const Record& record);
 
-// The best log. Among equals it prefers one that stays, then one that has been cleared, then a
-// running replica with the least left to replay, then the last primary, then the record's order.
-// There must be a vote.
+// The best log. Among equals it prefers one that stays, then one that has been cleared, then the
+// fittest running replica, and the one with the least left to replay, then the last primary, then
+// the record's order. There must be a vote.
 const Vote& best_vote(const std::vector<Vote>& votes, const Record& record);
 
 }  // namespace baton::cluster

@@ -22,11 +22,6 @@ constexpr Duration kLeastBetweenTrials = 4s;
 constexpr Duration kMostBetweenTrials = 1min;
 constexpr std::uint64_t kSlightTraffic = 1 << 20;
 
-bool is_much_slower(Duration own, Duration voters) {
-  return voters != Duration::zero() &&
-         own > std::max(kSlowFactor * voters, voters + kLeastSlowdown);
-}
-
 bool is_well_over(std::uint64_t bytes, std::uint64_t most) {
   return bytes > most + most / 4 + kSlightTraffic;
 }
@@ -36,6 +31,15 @@ bool is_well_over(Traffic traffic, Traffic most) {
 }
 
 }  // namespace
+
+bool is_much_slower(Duration own, Duration voters) {
+  return voters != Duration::zero() &&
+         own > std::max(kSlowFactor * voters, voters + kLeastSlowdown);
+}
+
+bool is_far_below(std::uint64_t bytes, std::uint64_t usual) {
+  return 3 * bytes + kSlightTraffic < usual;
+}
 
 bool is_calm(Traffic traffic, Traffic capacity) {
   return traffic.in <= std::max(capacity.in / 2, kSlightTraffic) &&
@@ -146,7 +150,7 @@ void SlowWatch::note_slow_second(const Load& load, Traffic bearable, Duration aw
     return;
   }
   // One that has lost its bandwidth would pass the trial.
-  if (usual_ && 3 * (traffic.in + traffic.out) + kSlightTraffic < usual_->in + usual_->out) {
+  if (usual_ && is_far_below(traffic.in + traffic.out, usual_->in + usual_->out)) {
     is_slow_ = true;
   } else {
     trials_.begin_if_due(most_of(most_, traffic), awake);

@@ -31,6 +31,10 @@ class Quickest {
 // The quickest to any voter but the primary.
 std::optional<Duration> round_trip_to_a_replica(const Facts& facts, const Record& record);
 
+// False if the voters' time is not known.
+bool is_much_slower(Duration own, Duration voters);
+// Of bytes in a second: whether a device has lost its bandwidth.
+bool is_far_below(std::uint64_t bytes, std::uint64_t usual);
 // Whether that is at most half of what the device can carry.
 bool is_calm(Traffic traffic, Traffic capacity);
 Traffic most_of(Traffic a, Traffic b);

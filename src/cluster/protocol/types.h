@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/release.h"
+#include "base/spent_time.h"
 #include "pages/room_report.h"
 
 namespace baton::cluster {
@@ -195,7 +196,8 @@ enum class Sickness : std::uint8_t { kNone, kSlowDisk, kSlowLink, kLossyLink, kS
 struct CpuUse {
   double share = 0;    // Of the cores that its workers could fill.
   double stopped = 0;  // The share of the time in which all of it stood still, as under a quota.
-  double queued = 0;   // The share of the time that its threads wanted to run, and others did.
+  double queued =
+      0;  // The share of the time that its threads wanted to run, and others did, or the host.
 };
 
 // The only message between voters: the sender's whole state. Any may be lost, late or repeated.
@@ -233,7 +235,10 @@ struct Beacon {
   bool cleared = false;  // It is past probation, which one that runs 0.4.0 never is.
   double losses = 0;     // Of late, on its link to the other synchronous replica (loss_watch.h).
   double stopped = 0;    // As in CpuUse.
-  std::string kernel;    // The same for processes that share their cores.
+  double mostly_stopped = 0;               // The same over several seconds.
+  unsigned cores = 0;                      // That its workers could fill.
+  Duration::rep typical_sync = 0;          // As in throttle_watch.h.
+  std::string kernel;                      // The same for processes that share their cores.
   Sickness gave_up_for = Sickness::kNone;  // If it has lately handed over by itself.
   // Only in a cluster that has a partner. They are RegionGuard's.
   Rival rival;
@@ -291,10 +296,12 @@ struct Facts {
   std::optional<std::uint64_t> device_probes;            // On a voter: how many have ended.
   // Since the last Facts. The round trips are by voter.
   std::optional<Duration> quickest_sync;
+  SpentTime syncs;
   std::map<std::string, Duration> quickest_round_trips;
   std::map<std::string, int> late_round_trips;  // They took as long as a lost packet makes them.
   std::optional<CpuUse> cpu;                    // On a voter, once a second.
-  std::string kernel;                           // As in Beacon.
+  std::string kernel;                           // These two are as in Beacon.
+  unsigned cores = 0;
   // On a voter, in the last second.
   Traffic disk_traffic;
   Traffic network_traffic;

@@ -226,6 +226,7 @@ void StoreKeeper::add_facts(Facts& facts) {
     facts.needs_damaged_log = checkpoint_past_damage();
     facts.room = store_->storage().room().report();
     facts.quickest_sync = store_->log().take_quickest_sync();
+    facts.syncs = store_->log().take_time_in_syncs();
     facts.version = log.version();
     facts.on_probation = !probation_.is_over();
     facts.saved = log.saved();

@@ -89,7 +89,14 @@ void World::add_sickness(Machine& machine, Facts& facts) {
   if (now >= process.cpu_measured + 1s) {
     process.cpu_measured = now;
     facts.cpu = process.open() ? machine.cpu : CpuUse{};
-    facts.cpu->stopped = std::max(facts.cpu->stopped, machine.stopped);
+    facts.cpu->stopped = std::max(
+        {facts.cpu->stopped, machine.stopped, std::chrono::duration<double>(machine.nap).count()});
+  }
+  facts.cores = machine.cores;
+  facts.syncs.add(machine.sync_time);
+  if (machine.refill > 0s && now >= process.synced + machine.refill) {
+    process.synced = now;
+    facts.syncs.add(machine.refill);
   }
   const Duration interval = process.orders.longest_pause;
   const bool hurries = interval > 0s && interval < 5ms && process.open();
@@ -98,7 +105,10 @@ void World::add_sickness(Machine& machine, Facts& facts) {
     const double loss =
         machine.link_loss + find(name).link_loss + (is_busy(machine) ? link_dropping : 0);
     if (const auto late = process.late_beacons.find(name); late == process.late_beacons.end()) {
-      if (loss > 0 && chance(1 - std::pow(1 - loss, 2 * round_trips))) {
+      if (const Duration nap = find(name).nap;
+          nap > 0s && now % 1s + 150ms < nap && now % 1s >= machine.nap) {
+        process.late_beacons[name] = now - now % 1s + nap;
+      } else if (loss > 0 && chance(1 - std::pow(1 - loss, 2 * round_trips))) {
         process.late_beacons[name] = now + 200ms;
       }
     } else if (now >= late->second) {

@@ -59,6 +59,7 @@ struct Process {
 
   Duration next_look{};  // At the partner.
   Duration cpu_measured{};
+  Duration synced{};
   std::map<std::string, Duration> late_beacons;  // By voter: when its answer comes.
 
   // On a follower.
@@ -112,7 +113,10 @@ struct Machine {
   double link_loss = 0;  // Each way.
   CpuUse cpu;            // If it leads.
   double stopped = 0;    // Whether or not it does.
-  std::string kernel;    // Empty for one of its own.
+  Duration refill{};     // If set, its disk is quick, but then has it wait for so long.
+  Duration nap{};        // It stands still for so long at the start of each second.
+  unsigned cores = 4;
+  std::string kernel;  // Empty for one of its own.
   Incarnation last_incarnation{};
   std::unique_ptr<Process> process;
 };
