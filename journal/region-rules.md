@@ -60,9 +60,10 @@ The skip by time followed the manual only for wide sequences. Following it exact
 | Each folder notes the turn that it last followed | A node that has just begun to follow may have less than one that was down. Not built |
 | **The log that has the last forced promotion** | The record has its epoch, and the log has a loss just after that. Built |
 
-## Tried on real clusters
+## Also tried
 
 | | |
 |---|---|
 | `bench/time_regions.py --round-trip-ms 250`, with a small load on a busy machine | Both switches and the forced promotion worked, with the default lease |
 | Each member of the standby's etcd stopped for 4 s, twice, with a lease of 2 s | The region in charge never shut. A voter's read now goes on to the next member as soon as one is late |
+| 1,200 seeds of each of the four simulations | Two alarms, both the checker's own. It held a primary that had already stood down, and one of an earlier turn, to the log of a later forced promotion |

@@ -211,6 +211,11 @@ bool World::has_writer() const {
   return std::ranges::any_of(machines, [this](const Machine& each) { return is_writer(each); });
 }
 
+// Its duty may be from orders that are older than its record.
+bool World::has_stood_down(const Machine& primary) {
+  return primary.process->protocol.record().region.part == Part::kStandby;
+}
+
 // A forced promotion promises nothing of what came before it.
 void World::inherit_saved(const Machine& primary) {
   const Record& record = primary.process->protocol.record();
@@ -218,7 +223,7 @@ void World::inherit_saved(const Machine& primary) {
   if (record.region.part == Part::kForced) {
     stage_->losses.insert(primary.process->duty.epoch);
   }
-  if (partner == nullptr || primary.process->duty.epoch < last_led_) {
+  if (partner == nullptr || primary.process->duty.epoch < last_led_ || has_stood_down(primary)) {
     return;
   }
   const Epoch led_before = std::exchange(last_led_, primary.process->duty.epoch);
@@ -226,7 +231,8 @@ void World::inherit_saved(const Machine& primary) {
     saved = primary.log;
     last_forced_ = last_led_;
   } else if (record.region.turn > turn_of_saved_ && partner->last_led_ > led_before) {
-    saved = partner->saved;
+    // If the partner has been forced meanwhile, all that this primary saves is given up.
+    saved = partner->turn_of_saved_ < record.region.turn ? partner->saved : saved;
     last_forced_ = std::max(last_forced_, partner->last_forced_);
   }
   turn_of_saved_ = record.region.turn;

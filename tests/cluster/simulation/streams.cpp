@@ -188,7 +188,8 @@ void World::take_up_duty(Machine& machine) {
     inherit_saved(machine);
     // A candidate that was overtaken while it slept may lead on an old log, but can save nothing.
     const bool overtaken = (!saved.empty() && saved.back() > process.duty.epoch) ||
-                           (last_led_ > process.duty.epoch && turn_of_saved_ > 0);
+                           (last_led_ > process.duty.epoch && turn_of_saved_ > 0) ||
+                           has_stood_down(machine);
     require(overtaken || agree_through(machine.log, saved, saved.size()), machine,
             "leads without all that was saved");
     machine.durable = machine.log.size();

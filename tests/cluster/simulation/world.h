@@ -251,6 +251,7 @@ class World {
   bool assents(const Machine& voter) const;
   bool is_confirmed(const Machine& primary) const;
   Partner identity() const;
+  static bool has_stood_down(const Machine& primary);
   void inherit_saved(const Machine& primary);
   void check_partner(const Machine& writer);
   // What this region's primary calls it.
