@@ -13,7 +13,7 @@ The two sides count the same bytes, so compression and drops cancel out. What is
 As before, the limit is never under the reserve.
 
 - The largest drop must leave both sides. If it left only the first, a snapshot that kept one huge table could fill the disk with versions and never be ended.
-- "All that is held" is the peak of the last 10 s. Room comes back some time after cleanup has given it up, and meanwhile the next snapshots would be ended for it too.
+- "All that is held" is the peak since 10 s before what the slowest counted peer has replayed. Room comes back some time after cleanup has given it up, and meanwhile the next snapshots would be ended for it too.
   A huge table's files can take longer than that to shrink, which is not covered.
 - The first page that the floor needs is found page by page. A binary search is cheaper, but a long transaction's pages lie among later ones, and it can miss by all of those.
   The search stands in only while the walk is over 4,096 pages behind, and errs towards keeping a snapshot.

@@ -293,7 +293,7 @@ void Room::set_peers(Peers kind, std::vector<PeerRoom> peers) {
   for (unsigned shard = 0; shard < kShards; ++shard) {
     std::int64_t best_spare = -1;
     Lsn best_limit{};
-    for (const auto& [disk, shards] : peers) {
+    for (const auto& [disk, shards, replayed] : peers) {
       if (has_shard(shards, shard)) {
         const auto own = static_cast<std::int64_t>(excess(disk.available, kMarginBytes));
         best_spare = std::max(best_spare, disk.full ? -1 : own);

@@ -26,6 +26,7 @@ struct RoomReport {
 struct PeerRoom {
   RoomReport disk;
   ShardSet shards = ShardSet::kAll;  // Those that a commit needs this node, or another copy, for.
+  Lsn replayed{UINT64_MAX};          // Its disk shows nothing of later log.
 };
 
 }  // namespace baton::pages

@@ -392,7 +392,7 @@ std::vector<pages::PeerRoom> rooms_of(const Sightings& seen) {
   for (const auto& [name, sighting] : seen) {
     if (const Report* report = current_report(sighting);
         report && report->held != ShardSet::kNone) {
-      rooms.push_back({report->room, report->held});
+      rooms.push_back({report->room, report->held, report->replayed});
     }
   }
   return rooms;

@@ -69,9 +69,9 @@ void VersionStore::open_lanes(std::uint64_t longest_span, std::size_t memory_byt
 VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_number,
                                                 const Version& version, std::size_t version_bytes) {
   Lanes& lanes = shelves_[raw(shelf)];
-  const std::uint64_t longest_span = shelf == Shelf::kPlaced
-                                         ? longest_placed_span_
-                                         : longest_span_.load(std::memory_order_relaxed);
+  const std::uint64_t longest_span =
+      std::min(shelf == Shelf::kPlaced ? longest_placed_span_ : UINT64_MAX,
+               longest_span_.load(std::memory_order_relaxed));
   Lane& lane = lanes[shelf == Shelf::kPlaced ? lane_number : lane_number % kLanesForThreads];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;

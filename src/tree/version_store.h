@@ -88,7 +88,7 @@ class VersionStore {
   // `longest_span` since it was opened, because it is kept until its newest version can go, and so
   // are all later pages.
   void open_lanes(std::uint64_t longest_span, std::size_t memory_bytes);
-  // For the shelves whose number of lanes does not depend on it.
+  // The placed shelf's never gets longer, since its number of lanes depends on it.
   void set_longest_span(std::uint64_t longest_span) { longest_span_ = longest_span; }
   // How many lanes the placed shelf has.
   unsigned places() const { return shelves_[raw(Shelf::kPlaced)].size(); }

@@ -16,17 +16,17 @@ constexpr int kLooksInStep = 4096;
 // Every snapshot taken while a writer was open has that writer as its xmin, however new it is. So
 // once the writer has been ended, they get time to finish before they too count as old.
 constexpr Duration kGraceAfterEndingWriter = 5s;
-// Room that cleanup has given up shows only once files have shrunk, and the peers have reported it.
-// Until then it still counts as free, or the next snapshots would be ended for it as well.
+// Room that cleanup has given up shows only once the peers have replayed that, and then files have
+// shrunk. Until then it still counts as free, or the next snapshots would be ended for it as well.
 constexpr Duration kUntilRoomShows = 10s;
 
 // The limit may end a snapshot that keeps this share less than it, because versions go by the page.
 constexpr std::uint64_t kSpansInRetention = 16;
 constexpr std::uint64_t kLeastSpanBytes = 1 << 20;
-constexpr std::uint64_t kMostSpanBytes = 2ULL << 30;
 
-std::uint64_t longest_span(std::uint64_t limit) {
-  return std::clamp(limit / kSpansInRetention, kLeastSpanBytes, kMostSpanBytes);
+// A page's span cannot be cut afterwards, so it goes by the least that the limit can become.
+std::uint64_t longest_span(const Core& core) {
+  return std::max(least_version_limit(core) / kSpansInRetention, kLeastSpanBytes);
 }
 
 }  // namespace
@@ -35,11 +35,7 @@ FloorKeeper::FloorKeeper(Core& core)
     : core_(core),
       limit_(
           version_limit(core, core.forest.versions.bytes_kept_from(core.forest.versions.begin()))) {
-  // Page servers have yet to report. A span that is too short only costs some room in pages.
-  const bool has_no_disk = core.options.storage.keeping == pages::Keeping::kNothing;
-  core.forest.versions.open_lanes(
-      longest_span(std::min(limit(), has_no_disk ? log_limit(core, 0) : UINT64_MAX)),
-      core.options.storage.memory_bytes);
+  core.forest.versions.open_lanes(longest_span(core), core.options.storage.memory_bytes);
 }
 
 TxnId FloorKeeper::raise() {
@@ -62,7 +58,7 @@ Duration FloorKeeper::step() {
   if (const TxnId needed = floor_that_fits(costs, floor, page); needed > floor) {
     end_snapshots_before(needed);
   }
-  core_.forest.versions.set_longest_span(longest_span(limit_));
+  core_.forest.versions.set_longest_span(longest_span(core_));
   return std::clamp<Duration>(kRestForWork * (Clock::now() - began), 100ms, 1s);
 }
 
@@ -117,8 +113,17 @@ std::uint64_t FloorKeeper::recent_peak(std::uint64_t total) {
   while (!peaks_.empty() && peaks_.back().bytes <= total) {
     peaks_.pop_back();
   }
-  peaks_.push_back({total, after(kUntilRoomShows)});
-  while (peaks_.size() > 1 && peaks_.front().until < Clock::now()) {
+  if (!peaks_.empty() && peaks_.back().gone_at == Lsn{}) {
+    peaks_.back().gone_at = core_.log.saved();
+  }
+  const Lsn replayed = replayed_by_peers(core_);
+  for (Peak& peak : peaks_) {
+    if (peak.gone_at <= replayed) {
+      peak.until = std::min(peak.until, after(kUntilRoomShows));
+    }
+  }
+  peaks_.push_back({total});
+  while (peaks_.front().until < Clock::now()) {
     peaks_.pop_front();
   }
   return peaks_.front().bytes;

@@ -32,7 +32,8 @@ class FloorKeeper {
  private:
   struct Peak {
     std::uint64_t bytes;
-    Deadline until;
+    Lsn gone_at{};  // Zero while it is the total.
+    Deadline until = kNever;
   };
 
   bool skip_unneeded(tree::VersionPageNumber& page, tree::VersionPageNumber end, TxnId floor);

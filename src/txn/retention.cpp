@@ -51,7 +51,7 @@ std::optional<Disk> own_disk(const Core& core, Kept what) {
 // Those that must hold it, and whose room is known. No other disk stands in for the rest.
 std::vector<Disk> disks_for(const Core& core, Kept what) {
   std::vector<Disk> disks;
-  for (const auto& [disk, shards] : core.forest.pool.room().peers_to_fit()) {
+  for (const auto& [disk, shards, replayed] : core.forest.pool.room().peers_to_fit()) {
     if (const unsigned share = what == Kept::kLog ? pages::kShards : count(shards); share > 0) {
       const auto [capacity, available] = what == Kept::kLog ? disk.log_device : disk.data_device;
       disks.push_back(capacity != 0 ? Disk{capacity, available, share, true}
@@ -102,6 +102,26 @@ std::uint64_t version_limit(const Core& core, std::uint64_t held) {
   return limit(core, core.options.retention_bytes, Kept::kPages, held);
 }
 
+std::uint64_t least_version_limit(const Core& core) {
+  std::vector<Disk> disks = disks_for(core, Kept::kPages);
+  if (disks.empty()) {  // The page servers have yet to report. Too low a guess ends no snapshot.
+    disks = disks_for(core, Kept::kLog);
+  }
+  std::uint64_t least = core.options.retention_bytes;
+  for (const Disk& disk : disks) {
+    least = std::min(least, reserve_of(disk.capacity) / disk.shards * pages::kShards);
+  }
+  return least;
+}
+
+Lsn replayed_by_peers(const Core& core) {
+  Lsn least{UINT64_MAX};
+  for (const pages::PeerRoom& peer : core.forest.pool.room().peers_to_fit()) {
+    least = peer.shards == pages::ShardSet::kNone ? least : std::min(least, peer.replayed);
+  }
+  return least;
+}
+
 std::uint64_t log_limit(const Core& core, std::uint64_t kept) {
   return limit(core, UINT64_MAX, Kept::kLog, kept);
 }
@@ -114,12 +134,15 @@ std::int64_t room_left(const Core& core, const Slot& slot) {
 
 std::uint64_t own_room_for_chores(const Store& store) {
   const pages::RoomReport room = store.core().forest.pool.room().report();
-  if (room.capacity == 0 || store.options().storage.keeping == pages::Keeping::kNothing) {
-    return UINT64_MAX;
+  const auto spare_on = [](pages::DeviceRoom device) {
+    return device.capacity == 0 ? UINT64_MAX
+                                : spare_for_chores({device.capacity, device.available});
+  };
+  if (room.log_device.capacity == 0) {
+    return spare_on({room.capacity, room.available});
   }
-  const auto [capacity, available] = room.data_device;
-  return spare_for_chores(capacity != 0 ? Disk{capacity, available}
-                                        : Disk{room.capacity, room.available});
+  const bool keeps_pages = store.options().storage.keeping != pages::Keeping::kNothing;
+  return std::min(spare_on(room.log_device), keeps_pages ? spare_on(room.data_device) : UINT64_MAX);
 }
 
 void note_replicas_room(const Store& store, std::uint64_t least) {

@@ -28,6 +28,10 @@ std::uint64_t disk_limit_for_pages(const std::filesystem::space_info& disk, std:
 // For what a snapshot keeps (snapshot_costs.h), where the disks would get `held` bytes back without
 // any. Only disks that store pages count.
 std::uint64_t version_limit(const Core& core, std::uint64_t held);
+// What that can fall to as the disks fill.
+std::uint64_t least_version_limit(const Core& core);
+// The other nodes among those disks show the effect of the log up to here.
+Lsn replayed_by_peers(const Core& core);
 // For log that is kept for no slot.
 std::uint64_t log_limit(const Core& core, std::uint64_t kept);
 // Negative once the slot has passed its limit.

@@ -534,6 +534,7 @@ def test_an_older_backup_stands_in_for_a_damaged_one(archived, vault, restore, f
 WRONG_CLOCK = """
 #include <dlfcn.h>
 #include <time.h>
+#include <unistd.h>
 extern "C" int clock_gettime(clockid_t which, timespec* time) noexcept {
   static auto real = reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
   const int status = real(which, time);

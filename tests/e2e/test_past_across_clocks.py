@@ -5,6 +5,7 @@ import subprocess
 import psycopg
 import pytest
 from harness import wait_until
+from publishers import conninfo_of
 from test_backup import restart_with_clock, wrong_clock
 from test_kept_snapshots import keep, rows_in
 from test_recent_past import after, refusal_at, restart_with_history, rows_at
@@ -83,3 +84,23 @@ def test_only_time_that_has_passed_ends_a_kept_snapshot(standalone):
     assert rows_in(standalone, "close") == [(1,)]
     restart_with_clock(standalone, 3600, seconds_waited=3600)
     wait_until(lambda: standalone.rows("TABLE baton_snapshots") == [], "it has expired")
+
+
+def test_only_an_open_exporters_token_can_be_written_through_after_a_minute(standalone):
+    def may_write(token):
+        with standalone.connect() as session:
+            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            session.execute(f"SET TRANSACTION SNAPSHOT '{token}'")
+            return session.execute("SHOW transaction_read_only").fetchone() == ("off",)
+
+    later = standalone.folder / "later"
+    restart_with_clock(standalone, f'(access("{later}", F_OK) == 0 ? 3600 : 0)')
+    keep(standalone, "older", lifetime="1 day")
+    with (standalone.connect() as exporter,
+          psycopg.connect(conninfo_of(standalone), replication="database") as slot):
+        exporter.execute("BEGIN")
+        held, = exporter.execute("SELECT pg_export_snapshot()").fetchone()
+        of_slot = slot.pgconn.exec_(b"CREATE_REPLICATION_SLOT s LOGICAL pgoutput").get_value(0, 2)
+        (left_over,), = standalone.rows("SELECT pg_export_snapshot()")
+        later.touch()
+        assert may_write(held) and may_write(of_slot.decode()) and not may_write(left_over)

@@ -77,10 +77,12 @@ class RetentionTest : public StoreTest {
   static bool lasts(Client& reader) {
     return state_of([&] { reader.rows(); }) != "40001";
   }
-  void report_peer(std::uint64_t available) {
+  void report_peer(std::uint64_t available, Lsn replayed = Lsn{UINT64_MAX}) {
     primary().storage().room().set_peers(
         pages::Room::Peers::kVoters,
-        {{{.capacity = 900 * kMb, .available = available, .log_limit = Lsn{UINT64_MAX / 2}}}});
+        {{{.capacity = 900 * kMb, .available = available, .log_limit = Lsn{UINT64_MAX / 2}},
+          pages::ShardSet::kAll,
+          replayed}});
   }
 
   std::list<Client> readers_;
@@ -123,6 +125,42 @@ TEST_F(RetentionTest, DropsTakeNoRoomAndSoEndNoSnapshot) {
   EXPECT_FALSE(lasts(reader));
 }
 
+TEST_F(RetentionTest, ALimitThatFallsSparesAYoungSnapshotWithAQuietWriter) {
+  report_peer(800 * kMb);
+  Client& old = hold_snapshot();
+  primary().clean_up();
+  const auto write_quietly = [&] {
+    Client writer(primary(), tree_);
+    writer.set(key_of(2), "quiet");
+    writer.commit();
+  };
+  write_quietly();
+  in_background([&] { rewrite(25 * kMb); }).get();
+  Client& young = hold_snapshot();
+  const TxnId young_xmin = primary().horizon_holders().back().xmin;
+  write_quietly();
+  old.commit();
+  primary().clean_up();
+  // The limit can fall to 256 MB, so no page may keep it over a sixteenth of that.
+  EXPECT_LT(SnapshotCosts(primary(), Store::Count::kFromPages).of(young_xmin).bytes, 16 * kMb);
+  EXPECT_TRUE(lasts(young));
+}
+
+TEST_F(RetentionTest, RoomThatALatePeerHasYetToGetBackCountsAsFree) {
+  std::array<TreeId, 4> trees{};
+  std::ranges::generate(trees, [this] { return make_tree(135 * kMb); });
+  Client& old = hold_snapshot();
+  drop(trees[0]);
+  Client& young = hold_snapshot();
+  std::ranges::for_each(std::span(trees).subspan(1), [this](TreeId tree) { drop(tree); });
+  report_peer(300 * kMb, primary().log().saved());
+  primary().clean_up();
+  ASSERT_FALSE(lasts(old));
+  std::this_thread::sleep_for(11s);  // Longer than it allows once the peer has replayed.
+  primary().clean_up();
+  EXPECT_TRUE(lasts(young));
+}
+
 TEST_F(RetentionTest, PagesThatCompressMayComeToMoreThanTheDisk) {
   report_peer(500 * kMb);
   EXPECT_EQ(version_limit(primary().core(), 2000 * kMb) / kMb, 2000 + 500 - 256 - 64);
@@ -136,6 +174,7 @@ TEST_F(RetentionTest, ADiskThatStoresNoPagesSetsNoLimit) {
   const Store store(options);
   EXPECT_EQ(version_limit(store.core(), 0), UINT64_MAX);
   EXPECT_EQ(room_for_chores(store.core()), 0U);
+  EXPECT_NE(own_room_for_chores(store), UINT64_MAX);  // Its log takes room.
 }
 
 TEST_F(RetentionTest, TheLimitHoldsWhileCleanupIsBehindAndItsBacklogIsFree) {

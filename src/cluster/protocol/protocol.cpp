@@ -337,7 +337,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.voters_full = are_all_full(orders.counted);
       for (const auto& [voter, heard] : voters_) {
         if (contains(orders.counted, voter) && awake_ - heard.awake < kSilenceLimit) {
-          orders.rooms.push_back({heard.beacon.room});
+          orders.rooms.push_back({.disk = heard.beacon.room, .replayed = heard.beacon.replayed});
         }
       }
       orders.lapsed = lapsed_;

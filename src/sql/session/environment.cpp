@@ -385,7 +385,6 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   if (const std::optional<PastAccess>& past = block.imported(); past && past->goes_back())
       [[unlikely]] {
     past->require_privilege(identity.rights().acting(past->importer()));
-    PastAccess::require_of_successors(plan.statement.needs, *plan.catalog, identity.newest(), role);
   }
   if (used_rights != nullptr) [[unlikely]] {
     used_rights->note_statement(identity, plan.statement, *plan.catalog, role);

@@ -225,8 +225,8 @@ class Environment final : public system::Host,
   const bool takes_replication_commands;
   const bool is_postgresql_subscriber;
   stream::SlotUser slots;
-  std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
-  mutable std::int64_t read_slots_at = 0;  // The start of the last statement that listed them.
+  std::shared_ptr<const void> slot_snapshot;  // Pins a new slot's, until the next command.
+  mutable std::int64_t read_slots_at = 0;     // The start of the last statement that listed them.
 
  private:
   void apply_settings();

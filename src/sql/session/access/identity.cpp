@@ -4,6 +4,7 @@
 
 #include "catalog/newer_shape.h"
 #include "catalog/routine_reach.h"
+#include "sql/session/access/successors.h"
 
 namespace baton::sql {
 namespace {
@@ -147,6 +148,9 @@ void Identity::require(const bound::Statement& statement, const catalog::Catalog
                        const Authority& own) const {
   for (const Oid schema : statement.named_schemas) {
     own.require(*bound_in.find_schema(schema), catalog::kUsage);
+    if (goes_back_) [[unlikely]] {
+      require_of_successor(*bound_in.find_schema(schema), own, *catalog_);
+    }
   }
   require(statement.needs, bound_in, own);
   for (const catalog::Routine* routine : statement.routines) {
@@ -187,6 +191,12 @@ void Identity::require_in_snapshot(const catalog::Need& need, const Authority& a
       !catalog::shows_no_more(granted.oid, snapshot, *catalog_)) {
     throw catalog::outdated_shape(granted.name);
   }
+  if (goes_back_) {
+    require_of_successor(need, actor, snapshot, *catalog_);
+    if (const catalog::Schema* schema = snapshot.find_schema(table.schema); schema && !view) {
+      require_of_successor(*schema, actor, *catalog_);
+    }
+  }
   const catalog::Table* newest = catalog_->find_table(table.oid);
   const std::optional<catalog::RowSecurity>& last = rights().access(table.oid).last_row_security;
   const catalog::RowSecurity& security = newest != nullptr ? newest->row_security
@@ -202,6 +212,9 @@ void Identity::require_in_snapshot(const catalog::Need& need, const Authority& a
 void Identity::require(const catalog::Routine& routine, const catalog::Catalog& bound_in,
                        const Authority& own) const {
   own.require_execute(routine);
+  if (goes_back_) [[unlikely]] {
+    require_of_successor(routine, own, bound_in, *catalog_);
+  }
   if (&bound_in != catalog_.get() && !own.is_superuser() &&
       !authority_in(bound_in, own.role().oid).may_execute(routine.oid) &&
       !catalog::shows_no_more(routine.oid, bound_in, *catalog_)) [[unlikely]] {

@@ -32,6 +32,26 @@ struct Actor {
 
 class Identity {
  public:
+  // While it lives, the session reads another snapshot than its transaction's.
+  class [[nodiscard]] Elsewhen {
+   public:
+    Elsewhen(Identity& identity, bool goes_back)
+        : identity_(identity),
+          went_back_(std::exchange(identity.goes_back_, identity.goes_back_ || goes_back)),
+          was_elsewhen_(std::exchange(identity.is_elsewhen_, true)) {}
+    Elsewhen(const Elsewhen&) = delete;
+    Elsewhen& operator=(const Elsewhen&) = delete;
+    ~Elsewhen() {
+      identity_.goes_back_ = went_back_;
+      identity_.is_elsewhen_ = was_elsewhen_;
+    }
+
+   private:
+    Identity& identity_;
+    const bool went_back_;
+    const bool was_elsewhen_;
+  };
+
   // Throws unless the role may log in. An empty name is the bootstrap superuser's.
   Identity(catalog::Session& catalogs, std::string_view user, std::string_view database);
   Identity(const Identity&) = delete;
@@ -49,6 +69,10 @@ class Identity {
   const catalog::Rights& rights() const { return catalog_->rights(); }
   const catalog::Authority& login() const { return rights().acting(login_); }
   std::uint64_t changes() const { return changes_; }  // Rises whenever newest() changes.
+
+  // As PastAccess::goes_back(), for the transaction. Then successors.h applies to each require().
+  void set_goes_back(bool goes_back) { goes_back_ = goes_back; }
+  bool is_elsewhen() const { return is_elsewhen_; }
 
   void assume(AssumedRoles assumed, const std::vector<std::string>& written_path);
   AssumedRoles assumed() const { return assumed_; }
@@ -116,6 +140,8 @@ class Identity {
   catalog::Session& catalogs_;
   catalog::CatalogPtr catalog_;
   catalog::Oid login_ = catalog::kBootstrapRole;
+  bool goes_back_ = false;
+  bool is_elsewhen_ = false;
   AssumedRoles assumed_;
   std::vector<std::string> written_path_;
   std::uint64_t changes_ = 0;                      // To anything that a path is made from.

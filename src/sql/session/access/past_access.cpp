@@ -1,8 +1,5 @@
 #include "sql/session/access/past_access.h"
 
-#include <algorithm>
-
-#include "catalog/session.h"
 #include "txn/commit_time.h"
 #include "txn/kept_snapshots.h"
 
@@ -23,18 +20,6 @@ std::string token_for(txn::Store& store, std::string_view snapshot) {
 bool is_left_over(txn::Store& store, const std::string& token, const txn::TokenOrigin& origin) {
   return origin.exported_at < txn::wall_micros() - kMicrosToHandOver &&
          !store.kept().has_exporter(token) && store.kept().may_preserve(token);
-}
-
-// The same need, on the columns of the same names.
-catalog::Need need_of_successor(const catalog::Need& need, const catalog::Table& successor) {
-  catalog::Need same{&successor, need.privilege, {}, need.only_for_columns};
-  for (const catalog::ColumnPosition column : need.columns) {
-    if (const auto position = successor.find_column(need.table->columns[column].name)) {
-      same.columns.push_back(*position);
-    }
-    same.only_for_columns = false;
-  }
-  return same;
 }
 
 }  // namespace
@@ -65,27 +50,6 @@ std::optional<catalog::Oid> PastAccess::require_privilege(const catalog::Authori
       .with_detail(
           "Only roles with the privileges of pg_read_history, or of the role that kept it, may do "
           "this.");
-}
-
-void PastAccess::require_of_successors(std::span<const catalog::Need> needs,
-                                       const catalog::Catalog& then, const catalog::Catalog& newest,
-                                       const catalog::Authority& reader) {
-  for (const catalog::Need& need : needs) {
-    const catalog::Table& table = *need.table;
-    if (need.through_view != catalog::kNoOid || table.kind == catalog::TableKind::kSystem ||
-        table.is_temporary() || newest.find_table(table.oid) != nullptr) {
-      continue;
-    }
-    const catalog::Table* successor =
-        newest.find_relation(then.schema_name(table.schema), table.name, {}).table;
-    if (successor == nullptr || successor->is_type()) {
-      continue;
-    }
-    reader.require(need_of_successor(need, *successor));
-    if (reader.is_bound_by_policies(*successor) && !reader.is_bound_by_policies(table)) {
-      throw catalog::outdated_shape(table.name);
-    }
-  }
 }
 
 }  // namespace baton::sql

@@ -30,11 +30,6 @@ class PastAccess {
 
   // The role whose privileges let the reader in, if it needs one. Throws 42501 if none does now.
   std::optional<catalog::Oid> require_privilege(const catalog::Authority& reader) const;
-  // No REVOKE can name a table that was dropped. So where another has taken its name, the reader
-  // needs the same of that one. Throws 42501, or 40001 if only that one has policies.
-  static void require_of_successors(std::span<const catalog::Need> needs,
-                                    const catalog::Catalog& then, const catalog::Catalog& newest,
-                                    const catalog::Authority& reader);
 
  private:
   std::string token_;

@@ -1,4 +1,5 @@
 #include "sql/session/commands/replication.h"
+#include "txn/kept_snapshots.h"
 
 namespace baton::sql {
 namespace {
@@ -82,7 +83,9 @@ void run_create_slot(Environment& env, const ast::ReplicationCommand& command) {
     token = mode == "export" ? exporter->export_snapshot(view) : "";
     return view.position();
   });
-  env.slot_snapshot = std::move(exporter);
+  using Export = std::pair<std::unique_ptr<txn::Transaction>, std::shared_ptr<const void>>;
+  env.slot_snapshot =
+      std::make_shared<Export>(std::move(exporter), env.engine.store.kept().note_exporter(token));
   send_row(env, {{"slot_name", Value::of_bytes(command.slot)},
                  {"consistent_point", Value::of_bytes(to_text(start))},
                  {"snapshot_name", token.empty() ? Value::null() : Value::of_bytes(token)},

@@ -106,7 +106,7 @@ class PastQuery final : public exec::PastRows {
           plan::make_plan(std::move(statement), catalog_, view_, &env.engine.statistics));
       env.refresh_identity();
       env.authorize(execution_->plan(), {.owner = reader_});
-      require_rights_of_today();
+      require_privilege();
     });
   }
   ~PastQuery() override { execution_->finish(); }
@@ -128,10 +128,8 @@ class PastQuery final : public exec::PastRows {
   }
 
  private:
-  void require_rights_of_today() {
+  void require_privilege() {
     const catalog::Rights& rights = env_.identity.rights();
-    PastAccess::require_of_successors(execution_->plan().statement.needs, *catalog_,
-                                      env_.identity.newest(), rights.acting(reader_));
     const std::optional<catalog::Oid> role =
         snapshot_->access().require_privilege(rights.acting(reader_));
     if (role && env_.used_rights != nullptr) {
@@ -143,6 +141,7 @@ class PastQuery final : public exec::PastRows {
   // leaves open would outlive the view.
   void in_past(absl::FunctionRef<void()> work) {
     const catalog::Session::InPast past(env_.catalogs, view_, catalog_);
+    const Identity::Elsewhen elsewhen(env_.identity, snapshot_->access().goes_back());
     StatementFrame frame = env_.open_frame();
     frame.reader = reader_;
     const StatementFrame::Running running(frame, catalog_, view_);

@@ -69,6 +69,10 @@ void Portal::start_query(Environment& env, txn::View&& view, const PlannedQueryP
 
 void Portal::reads_from(Environment& env, const PlannedQueryPtr& planned) {
   planned_ = planned;
+  if (const std::optional<PastAccess>& past = env.block.imported(); past && past->goes_back())
+      [[unlikely]] {
+    past_ = std::make_unique<PastAccess>(*past);
+  }
   started_as_ = env.identity.actor();
   allowances_ =
       policy_allowances(env.identity, *planned->plan, env.identity.authority_of(started_as_));
@@ -138,6 +142,11 @@ void Portal::require_rights(Environment& env) {
   }
   const plan::Plan& plan = *planned_->plan;
   env.refresh_identity();
+  std::optional<Identity::Elsewhen> elsewhen;
+  if (past_) [[unlikely]] {
+    past_->require_privilege(env.identity.rights().acting(past_->importer()));
+    elsewhen.emplace(env.identity, true);
+  }
   env.authorize(plan, started_as_);
   std::vector<bool> now =
       policy_allowances(env.identity, plan, env.identity.authority_of(started_as_));
@@ -304,6 +313,7 @@ void Portal::close() {
   scrollable_rows.reset();
   opener_.reset();
   used_rights_.reset();
+  past_.reset();
   body.reset();
   state_ = State::kClosed;
 }

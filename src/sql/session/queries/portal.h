@@ -21,6 +21,7 @@
 #include "runtime/heap_kept.h"
 #include "runtime/heap_sizes.h"
 #include "sql/session/access/identity.h"
+#include "sql/session/access/past_access.h"
 #include "sql/session/access/used_rights.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
@@ -134,6 +135,7 @@ class Portal final : public exec::RowSource {
   PlannedQueryPtr planned_;  // Outlasts `query_`, as its stored rows do.
   Actor started_as_;
   std::vector<bool> allowances_;             // Its policy_allowances(), when last asked.
+  std::unique_ptr<const PastAccess> past_;   // Of its import, which a held cursor outlives.
   std::shared_ptr<UsedRights> used_rights_;  // A FETCH has its cursor's.
   std::unique_ptr<exec::RowSource> rows_;
   bool stored_ = false;

@@ -150,6 +150,7 @@ void TransactionBlock::ended(bool committed) {
   statement_mark_.reset();
   work_.clear();
   imported_.reset();
+  env_.identity.set_goes_back(false);
   exports_.clear();
   timeout_.stop();
   parts_.end_transaction(committed);
@@ -394,11 +395,15 @@ void TransactionBlock::import_snapshot(std::string_view token) {
     follow_modes();
   }
   env_.transaction.import_snapshot(access.token());
+  env_.identity.set_goes_back(access.goes_back());
   imported_ = std::move(access);
   queried_ = true;
 }
 
 std::string TransactionBlock::export_snapshot(const txn::View& view) {
+  if (env_.identity.is_elsewhen()) {
+    throw unsupported("exporting or keeping a snapshot from inside baton_rows_at()");
+  }
   if (!savepoints_.empty()) {
     throw too_late("cannot export a snapshot from a subtransaction");
   }
