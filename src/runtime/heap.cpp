@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "runtime/fiber.h"
+#include "runtime/heap_growth.h"
 #include "runtime/heap_sizes.h"
 #include "runtime/residence.h"
 #include "runtime/task.h"
@@ -59,6 +60,9 @@ constexpr std::int64_t kLeastGrowthBytes = 3 << 20;
 // the favoured, and for the holders of awaited locks.
 constexpr std::int64_t kReserveBytes = 8 << 20;
 
+// So many modest requests at once need no turn, so that a crowd of large ones does not stop them.
+constexpr int kPasses = 48;
+
 // A task loses its turn once it has not asked for this long: sooner if it waits for somebody else.
 constexpr Duration kTurn = 2s;
 constexpr Duration kTurnWhileWaiting = 100ms;
@@ -72,6 +76,7 @@ alignas(kCacheLineBytes) std::atomic<std::int64_t> used = 0;
 std::atomic<std::int64_t> limit = std::numeric_limits<std::int64_t>::max() / 2;
 std::atomic<std::int64_t> budget = limit.load();  // The part of the limit that is for queries.
 std::atomic<std::int64_t> admitted = 0;           // Costly statements that are under way.
+std::atomic<int> passes_out = 0;
 std::atomic<Deadline> last_fetch_time{};
 std::atomic<std::size_t> most_kept = SIZE_MAX / 2;
 std::atomic<std::size_t> worker_share = SIZE_MAX / 2;
@@ -79,12 +84,15 @@ std::atomic<std::size_t> worker_share = SIZE_MAX / 2;
 std::int64_t room() {
   return limit.load(std::memory_order_relaxed) - used.load(std::memory_order_relaxed);
 }
-// What is left before tasks must take turns.
-std::int64_t spare_room() {
+std::int64_t room_for_turns() {
   constexpr std::int64_t kAmpleBytes = 128 << 20;
   const std::int64_t all = budget.load(std::memory_order_relaxed);
-  return room() - std::clamp(kAmpleBytes, all / 4, all / 2);
+  return std::clamp(kAmpleBytes, all / 4, all / 2);
 }
+// What is left before tasks must take turns.
+std::int64_t spare_room() { return room() - room_for_turns(); }
+// Whether those that only parse, plan or grow a little must too.
+bool is_pressing() { return is_tight() && room() < room_for_turns() / 2; }
 
 void add_used(std::int64_t bytes) {
   used.fetch_add(bytes, std::memory_order_relaxed);
@@ -112,16 +120,27 @@ SqlError out_of_memory(std::int64_t held, std::int64_t wanted) {
       .with_hint("Give the node more memory, or run fewer large statements at once.");
 }
 
+enum class Asking {
+  kInPlace,
+  kWithoutWaiting,
+  kHavingGivenWay,
+};
+
 class Queue {
  public:
   // Returns whether the bytes were granted, and then they count as used.
-  bool ask(Claim& claim, std::int64_t held, std::int64_t wanted, const Account& account) {
+  bool ask(Claim& claim, std::int64_t held, std::int64_t wanted, const Account& account,
+           Asking asking) {
     const Deadline now = Clock::now();
     std::unique_lock lock(lock_);
     if (!claim.is_linked()) {
-      claims_.insert(account.is_helper ? claims_.begin() : claims_.end(), claim);
+      // One that has built something is older than those who wait to, and will free it.
+      claims_.insert(account.is_helper || account.has_built ? claims_.begin() : claims_.end(),
+                     claim);
     }
-    claim.is_admitted = account.is_admitted;
+    // Turning away one that holds only its message would free next to nothing.
+    claim.is_admitted = account.is_admitted || account.has_built ||
+                        (asking == Asking::kHavingGivenWay && held <= 2 * kAllowanceBytes);
     claim.is_helper = account.is_helper;
     claim.has_turn |= account.is_helper;
     claim.had_turn |= account.is_helper;
@@ -137,6 +156,10 @@ class Queue {
     claim.answer = Claim::Answer::kNone;
     ++waiting_;
     const Load load = answer_those_who_can_be(now);
+    if (claim.is_waiting() && asking == Asking::kWithoutWaiting) {
+      claim.answer = Claim::Answer::kRefused;
+      --waiting_;
+    }
     if (claim.is_waiting() && !is_worth_waiting(claim, load)) {
       answer(claim, Claim::Answer::kRefused);
     }
@@ -155,6 +178,11 @@ class Queue {
       debtor_ = debtor_ == &claim ? nullptr : debtor_;
       claims_.erase(claims_.iterator_to(claim));
     }
+  }
+
+  bool had_turn(const Claim& claim) {
+    const std::scoped_lock lock(lock_);
+    return claim.had_turn;
   }
 
   Usage usage() {
@@ -356,7 +384,79 @@ class Queue {
 
 Queue queue;
 
+void return_pass(Account& account) {
+  if (std::exchange(account.has_pass, false)) {
+    --passes_out;
+  }
+}
+
+bool ask(Account& account, std::int64_t wanted, Asking asking) {
+  if (!account.claim) {
+    account.claim = std::make_unique<Claim>();
+  }
+  detail::tell();
+  account.let_through = held_by(account) + wanted;
+  const bool is_granted =
+      queue.ask(*account.claim, held_by(account) + stack_of_caller(), wanted, account, asking);
+  if (is_granted) {
+    return_pass(account);
+  }
+  return is_granted;
+}
+
+// For a turn in which to take so much, which is counted only as it is taken.
+void await_turn(Account& account, std::int64_t bytes) {
+  if (!ask(account, bytes, Asking::kHavingGivenWay)) {
+    throw out_of_memory(held_by(account), bytes);
+  }
+  add_used(-bytes);
+}
+
+// One that holds much already is none of a crowd, and its own code says where it can be refused.
+bool may_be_held_up(const Account& account) {
+  const Fiber& fiber = *Fiber::running();
+  const std::int64_t held_before = account.may_give_way ? account.build_start : held_by(account);
+  return account.mutexes == 0 && fiber.latches == 0 && fiber.uncancellable == 0 &&
+         held_before + kLeastGrowthBytes <= kReserveBytes;
+}
+
+// One that outgrows its pass keeps it for as long as it keeps what it took with that. Otherwise any
+// number could pass in turn, and then wait.
+bool try_pass(Account& account, std::int64_t wanted) {
+  if (held_by(account) + wanted - account.request_start > kBarelyBegunBytes) {
+    return false;
+  }
+  if (!std::exchange(account.has_pass, true) && ++passes_out > kPasses) {
+    return_pass(account);
+  }
+  return account.has_pass;
+}
+
+bool has_grown(const Account& account) {
+  return held_by(account) - account.let_through >
+         std::clamp<std::int64_t>(account.let_through / 2, kAllowanceBytes, kLargeBytes);
+}
+
+// Returns if build() has made too little to be worth dropping, or has a turn.
+void give_way_unless_in_turn(Account& account) {
+  const std::int64_t made = held_by(account) - account.build_start;
+  if (account.may_give_way && made > kAllowanceBytes / 2 && held_by(account) > kAllowanceBytes &&
+      !(account.claim && queue.had_turn(*account.claim)) &&
+      !ask(account, 0, Asking::kWithoutWaiting)) {
+    throw detail::GiveWay{made};
+  }
+}
+
+void take_turn_if_grown(Account& account) {
+  if (account.is_watched && is_pressing() && has_grown(account) && may_be_held_up(account) &&
+      !try_pass(account, 0)) {
+    give_way_unless_in_turn(account);
+    make_room(0);
+  }
+}
+
 void end_admission(Account& account) {
+  return_pass(account);
   if (std::exchange(account.is_admitted, false)) {
     --admitted;
   }
@@ -439,14 +539,74 @@ void make_room(std::size_t bytes) {
       room() > -budget.load() / 4) {
     return;
   }
-  if (!account->claim) {
-    account->claim = std::make_unique<Claim>();
-  }
-  detail::tell();
-  if (!queue.ask(*account->claim, held_by(*account) + stack, wanted, *account)) {
+  if (!ask(*account, wanted, Asking::kInPlace)) {
     throw out_of_memory(held_by(*account) + stack, wanted);
   }
   tally.told += wanted;  // The allocation that follows has been counted already.
+}
+
+void take_turn_if_due() {
+  Account* const account = tally.account;
+  if (account == nullptr) {
+    return;
+  }
+  if (account->is_refusable) {
+    give_way_unless_in_turn(*account);
+    make_room(0);
+  } else {
+    take_turn_if_grown(*account);
+  }
+}
+
+detail::Attempt::Attempt() : is_outermost_(account_ != nullptr && !account_->may_give_way) {
+  if (is_outermost_) {
+    account_->may_give_way = true;
+    outer_start_ = std::exchange(account_->build_start, held_by(*account_));
+  }
+}
+
+detail::Attempt::~Attempt() {
+  if (is_outermost_) {
+    account_->may_give_way = false;
+    account_->build_start = outer_start_;
+  }
+}
+
+void detail::Attempt::finish() {
+  if (!is_outermost_) {
+    return;
+  }
+  take_turn_if_grown(*account_);
+  if (held_by(*account_) - account_->build_start > kAllowanceBytes) [[unlikely]] {
+    account_->has_built = true;
+    account_->let_through = held_by(*account_);
+  }
+}
+
+void detail::await_another_attempt(GiveWay given) {
+  if (tally.account->may_give_way) {
+    throw given;
+  }
+  Account& account = *tally.account;
+  if (held_by(account) - account.request_start <= kAllowanceBytes) {
+    return_pass(account);
+  }
+  await_turn(account, given.bytes);
+  account.let_through = held_by(account);
+}
+
+void before_building(std::size_t bytes) {
+  Account* const account = tally.account;
+  const auto wanted = static_cast<std::int64_t>(bytes);
+  if (account == nullptr || wanted <= kAllowanceBytes) {
+    return;
+  }
+  if (is_pressing() && may_be_held_up(*account) && !try_pass(*account, wanted)) {
+    // It is only an estimate, which must not refuse what would fit.
+    await_turn(*account, std::min(wanted, kLeastGrowthBytes));
+  }
+  account->has_built = true;
+  account->let_through = held_by(*account) + wanted;
 }
 
 // Whoever begins is never turned away for a crowd, so a crowd may not all begin.
@@ -501,6 +661,8 @@ void settle(Keeps keeps) {
     account->claim.reset();
     account->held = -tally.net;
   }
+  account->has_built = false;
+  account->request_start = account->let_through = held_by(*account);
 }
 
 }  // namespace baton::runtime::heap

@@ -2,8 +2,8 @@
 // or fail. Thread-safe. Nothing is measured unless the program links cli/allocator.cpp, and nothing
 // waits until set_limit() is called, or on a plain thread.
 //
-// A task is only ever held up where its own code says that it may be: in make_room(), and
-// inside a Refusable scope. Commits and replay have neither.
+// A task is only ever held up where its own code says that it may be: in make_room(), inside
+// a Refusable scope, and by the rule of heap_growth.h. Commits and replay have none of those.
 #pragma once
 
 #include <atomic>
@@ -34,6 +34,17 @@ struct Account {
   bool is_refusable = false;
   bool is_helper = false;
   bool is_admitted = false;
+  int mutexes = 0;  // That it holds.
+
+  // For heap_growth.h.
+  bool is_watched = false;
+  bool may_give_way = false;
+  bool has_built = false;  // Something large, in this request.
+  bool has_pass = false;
+  std::int64_t request_start = 0;  // What it held after its last request.
+  std::int64_t let_through = 0;    // What it held when it was last looked at.
+  std::int64_t build_start = 0;    // What it held when build() began.
+
   std::unique_ptr<Claim> claim;                     // Once it has had to ask for room.
   std::shared_ptr<std::atomic<std::int64_t>> kept;  // See heap_kept.h.
   const AwaitedLocks awaited_locks = std::make_shared<std::atomic<int>>();
@@ -76,6 +87,13 @@ inline void enter(Account& account) {
 }
 inline void leave() { std::exchange(detail::tally.account, nullptr)->held += detail::tally.net; }
 
+// For Mutex.
+inline void count_mutexes(int change) {
+  if (Account* const account = detail::tally.account) {
+    account->mutexes += change;
+  }
+}
+
 // The heap may grow to this much beyond what it holds now.
 void set_limit(std::size_t bytes, unsigned workers);
 // Raises the limit by what an idle connection costs, or lowers it again.
@@ -101,7 +119,7 @@ inline void make_room() {
     make_room(0);
   }
 }
-// For the allocator and yield_point(), which do not know what their caller holds.
+// For the allocator, which does not know what its caller holds.
 void make_room_if_refusable(std::size_t bytes);
 // Waits for a turn if they are being taken or very many have begun, while the statement still holds
 // next to nothing.
@@ -116,22 +134,26 @@ Deadline last_fetch();
 
 // While it lives, any allocation of kLargeBytes and any yield_point() calls make_room(). So the
 // code inside must be able to throw and to wait there: it holds no lock, and is changing nothing
-// that other tasks use.
+// that other tasks use. With `false` it is for users' functions, which build() may not drop either.
 class [[nodiscard]] Refusable {
  public:
   explicit Refusable(bool refusable = true)
-      : before_(account_ != nullptr && std::exchange(account_->is_refusable, refusable)) {}
+      : before_(account_ != nullptr && std::exchange(account_->is_refusable, refusable)),
+        has_stopped_giving_way_(!refusable && account_ != nullptr &&
+                                std::exchange(account_->may_give_way, false)) {}
   Refusable(const Refusable&) = delete;
   Refusable& operator=(const Refusable&) = delete;
   ~Refusable() {
     if (account_ != nullptr) {
       account_->is_refusable = before_;
+      account_->may_give_way |= has_stopped_giving_way_;
     }
   }
 
  private:
   Account* const account_ = detail::tally.account;
   const bool before_;
+  const bool has_stopped_giving_way_;
 };
 
 // Makes room for memory that is not measured, such as a C library's, and counts it while it lives.

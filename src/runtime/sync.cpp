@@ -53,7 +53,7 @@ void PlainMutex::lock_contended() {
   constexpr int kSpins = 100;
   for (int spins = 0; spins < kSpins; ++spins) {
     relax_cpu();
-    if (state_.load(std::memory_order_relaxed) == kFree && try_lock()) {
+    if (state_.load(std::memory_order_relaxed) == kFree && take()) {
       return;
     }
   }

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
 
 namespace baton::runtime {
@@ -44,15 +45,18 @@ class WaitList {
 class PlainMutex {
  public:
   void lock() {
-    if (!try_lock()) [[unlikely]] {
+    if (!take()) [[unlikely]] {
       lock_contended();
     }
+    heap::count_mutexes(1);
   }
   bool try_lock() {
-    State expected = kFree;
-    return state_.compare_exchange_strong(expected, kHeld, std::memory_order_acquire);
+    const bool is_taken = take();
+    heap::count_mutexes(is_taken ? 1 : 0);
+    return is_taken;
   }
   void unlock() {
+    heap::count_mutexes(-1);
     State expected = kHeld;
     if (!state_.compare_exchange_strong(expected, kFree, std::memory_order_release)) [[unlikely]] {
       unlock_contended();
@@ -62,6 +66,10 @@ class PlainMutex {
  private:
   enum State : std::uint8_t { kFree, kHeld, kAwaited };
 
+  bool take() {
+    State expected = kFree;
+    return state_.compare_exchange_strong(expected, kHeld, std::memory_order_acquire);
+  }
   void lock_contended();
   void unlock_contended();
 

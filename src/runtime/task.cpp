@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
-#include "runtime/heap.h"
+#include "runtime/heap_growth.h"
 #include "runtime/interrupts.h"
 #include "runtime/lock_holders.h"
 #include "runtime/worker.h"
@@ -131,7 +131,7 @@ void WakeBatch::unpark(Task& task, Turn turn) {
 void yield_point() {
   // Or any number of tasks could each begin a result, and let the next one in.
   if (heap::is_tight()) [[unlikely]] {
-    heap::make_room_if_refusable(0);
+    heap::take_turn_if_due();
   }
   yield_if_due();
   Task::current().check_interrupt();

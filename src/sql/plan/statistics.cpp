@@ -8,6 +8,7 @@
 #include "catalog/keys.h"
 #include "catalog/row_reader.h"
 #include "log/file_format.h"
+#include "runtime/heap.h"
 #include "txn/scan.h"
 
 namespace baton::sql::plan {
@@ -182,6 +183,7 @@ std::shared_ptr<const ColumnSample> Statistics::of(const catalog::Table& table,
     }
     entry.rests_until = began + kClaim;
   }
+  const runtime::heap::Refusable stays(false);  // Others go without while it has the claim.
   auto fresh = std::make_shared<const ColumnSample>(table, column, table_rows, view);
   const Deadline rests_until =
       after(std::min<Duration>((Clock::now() - began) * kRestFactor, kLifetime));

@@ -9,7 +9,7 @@
 #include "base/cpu.h"
 #include "catalog/logged_names.h"
 #include "runtime/admission.h"
-#include "runtime/heap.h"
+#include "runtime/heap_growth.h"
 #include "sql/ddl/ddl.h"
 #include "sql/parse/replication_command.h"
 #include "sql/session/commands/replication.h"
@@ -202,8 +202,12 @@ void Session::run(std::string_view text) {
   if (env_.takes_replication_commands && run_if_replication_command(text)) {
     return;
   }
-  Patterns::Uses uses = env_.plans.patterns.find(*shared_text);
-  ParsedText parsed{Patterns::statements_of(*shared_text, uses)};
+  auto [known, uses] = runtime::heap::build([&] {
+    Patterns::Uses found = env_.plans.patterns.find(*shared_text);
+    std::vector<ast::Statement> statements = Patterns::statements_of(*shared_text, found);
+    return std::pair(std::move(statements), std::move(found));
+  });
+  ParsedText parsed{std::move(known)};
   if (parsed.statements.empty()) {
     parsed = parse_within(env_.engine.texts, *shared_text, env_.database_name());
   }

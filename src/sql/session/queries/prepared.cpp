@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "catalog/misfit_index.h"
-#include "runtime/heap.h"
+#include "runtime/heap_growth.h"
 #include "runtime/heap_sizes.h"
 #include "runtime/interrupts.h"
 #include "sql/bind/bind.h"
@@ -277,15 +277,21 @@ void Prepared::replan(Environment& env, const txn::View& view) {
     replan(env, view);
     return plan_pattern(env, view, *use);
   }
-  std::vector<types::TypeId> types = types_to_plan_with();
-  PlannedQueryPtr next = shares_plans_ ? env.plans.find(*text_, types) : nullptr;
-  if (!next || !has_path(*next, env) || !suits(next, env, view)) {
-    const runtime::heap::Growth growth;
-    next = make_planned(env, view, std::move(types));
-    next->plan_bytes = growth.bytes();
-    if (shares_plans_) {
-      env.plans.add(next);
+  bool is_new = false;
+  // Another session may have made the plan while this one waited for its turn.
+  PlannedQueryPtr next = runtime::heap::build([&] {
+    std::vector<types::TypeId> types = types_to_plan_with();
+    PlannedQueryPtr planned = shares_plans_ ? env.plans.find(*text_, types) : nullptr;
+    is_new = !planned || !has_path(*planned, env) || !suits(planned, env, view);
+    if (is_new) {
+      const runtime::heap::Growth growth;
+      planned = make_planned(env, view, std::move(types));
+      planned->plan_bytes = growth.bytes();
     }
+    return planned;
+  });
+  if (is_new && shares_plans_) {
+    env.plans.add(next);
   }
   if (has_fixed_columns_) {
     require_same_columns(columns(), next->columns);
@@ -336,6 +342,7 @@ void require_same_columns(const ColumnsPtr& told, const ColumnsPtr& actual) {
 
 void PreparedStatements::add(std::string_view name, PreparedPtr statement) {
   if (name.empty()) {
+    note_awake(statement);
     unnamed_ = std::move(statement);
     return;
   }
@@ -354,10 +361,8 @@ void PreparedStatements::add(std::string_view name, PreparedPtr statement) {
 
 PreparedPtr PreparedStatements::use(Environment& env, std::string_view name) {
   PreparedPtr statement = entry(name);
-  if (!name.empty()) {
-    note_awake(statement);
-    statement->wake(env);
-  }
+  note_awake(statement);
+  statement->wake(env);
   return statement;
 }
 

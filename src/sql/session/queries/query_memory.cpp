@@ -1,6 +1,6 @@
 #include "sql/session/queries/query_memory.h"
 
-#include "runtime/heap.h"
+#include "runtime/heap_growth.h"
 #include "runtime/stoppable.h"
 #include "sql/parse/parse.h"
 
@@ -16,7 +16,8 @@ constexpr std::size_t kCopiesOfText = 5;
 
 ParsedText parse_whole(TextMemory& texts, std::string_view text, std::string_view database) {
   if (text.size() <= kLongestShortText) {
-    Script script = parse_script(text, [](std::size_t /*tokens*/) {}, database);
+    Script script = runtime::heap::build(
+        [&] { return parse_script(text, [](std::size_t /*tokens*/) {}, database); });
     return {std::move(script.statements), nullptr, std::move(script.refusal)};
   }
   struct NoRoom : std::exception {};

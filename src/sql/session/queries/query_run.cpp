@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/heap_growth.h"
 #include "sql/exec/readable.h"
 #include "sql/session/environment.h"
 #include "txn/private_trees.h"
@@ -120,8 +121,10 @@ void QueryRun::start(std::span<const types::Value> parameters) {
   reader_ = env_.frame().reader;
   settings_version_ = env_.settings.version();
   if (planned_->spare_executions.empty()) {
+    runtime::heap::before_building(std::max(planned_->execution_bytes, planned_->plan_bytes));
     growth_.emplace();
   }
+  const runtime::heap::Watched watched;
   execution_ = planned_->borrow_execution();
   env_.query_runs.push_back(*this);
   absl::Cleanup finish = [&] { execution_->finish(); };
@@ -154,6 +157,7 @@ exec::Batch QueryRun::next(std::size_t limit) {
     env_.put_settings_in(execution_->change_settings());
   }
   try {
+    const runtime::heap::Watched watched;
     const exec::Batch batch = execution_->next(limit);
     settings_version_ = env_.settings.version();
     return batch;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/smart_ptr/make_local_shared.hpp>
 
+#include "runtime/heap_growth.h"
 #include "runtime/heap_sizes.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
@@ -56,9 +57,11 @@ BodySignature signature_of(const Routine& routine) {
 }
 
 pl::Program parse_body(const Routine& routine) {
-  return routine.language == Routine::Language::kSql
-             ? parse_sql_body(routine.body, signature_of(routine))
-             : parse_plpgsql(routine.body, signature_of(routine));
+  return runtime::heap::build([&] {
+    return routine.language == Routine::Language::kSql
+               ? parse_sql_body(routine.body, signature_of(routine))
+               : parse_plpgsql(routine.body, signature_of(routine));
+  });
 }
 
 std::string schema_written_for(const pl::Variable& variable) {

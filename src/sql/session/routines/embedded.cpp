@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/smart_ptr/make_local_shared.hpp>
 
-#include "runtime/heap.h"
+#include "runtime/heap_growth.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/routine_names.h"
 #include "sql/bind/scope.h"
@@ -252,7 +252,8 @@ std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::
   }
   const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
   if (!holds_for(catalog)) [[unlikely]] {
-    EmbeddedPlanPtr made = plan_simple(around, sql, wanted, catalog, reading);
+    EmbeddedPlanPtr made =
+        runtime::heap::build([&] { return plan_simple(around, sql, wanted, catalog, reading); });
     if (!made) {
       return std::nullopt;
     }
@@ -326,7 +327,8 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
                            const txn::View& view) -> const plan::Plan& {
     if (!plan_ || !still_holds(*plan_, around, catalog) ||
         env.sizes.is_outgrown(plan_->planned, env.functions.statement_start, view)) {
-      kept = plan_ = plan_query(around, sql, query, catalog, view, output_);
+      kept = plan_ = runtime::heap::build(
+          [&] { return plan_query(around, sql, query, catalog, view, output_); });
     }
     const plan::Plan& plan = *plan_->planned->plan;
     if (!around.is_volatile && !plan.written_tables.empty()) {
