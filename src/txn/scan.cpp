@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t kLeavesPerJump = 32;
 // A shorter run of leaves that show nothing is not worth remembering.
 constexpr std::size_t kLeavesInGap = 16;
+// For so many of those, the scan that comes the other way reads one.
+constexpr std::size_t kLeavesPerOncomingLeaf = 4;
 // The walks of so many leaves share their round trips to page servers.
 constexpr std::size_t kLeavesWalkedTogether = 16;
 constexpr std::size_t kFewEntries = 128;
@@ -59,6 +61,7 @@ void Scan::restart(const KeyRange& range) {
   notes_dead_leaves_ = true;
   slots_left_ = 0;
   empty_leaves_ = 0;
+  oncoming_.reset();
 }
 
 void Scan::restart_in(const tree::PageBuffer& leaf, const KeyRange& range) {
@@ -84,8 +87,6 @@ std::span<const Entry> Scan::next(std::size_t limit) {
     columns_ = nullptr;
   }
   while (entries_.empty() && limit > 0) {
-    walks_.clear();
-    old_values_.reset();
     const bool whole_leaf = slots_left_ == 0;
     if (whole_leaf && !load_next_leaf()) {
       break;
@@ -95,10 +96,7 @@ std::span<const Entry> Scan::next(std::size_t limit) {
       break;
     }
     empty_leaves_ += whole_leaf ? 1 : 0;
-    collect(limit);
-    if (!walks_.empty()) {
-      find_old_versions(limit);
-    }
+    collect_visible(limit);
     if (whole_leaf && entries_.empty() && notes_dead_leaves_ && stream_.original() != nullptr) {
       note_if_dead();
     }
@@ -233,6 +231,15 @@ void Scan::collect(std::size_t limit) {
   slot_ = slot;
 }
 
+void Scan::collect_visible(std::size_t limit) {
+  walks_.clear();
+  old_values_.reset();
+  collect(limit);
+  if (!walks_.empty()) {
+    find_old_versions(limit);
+  }
+}
+
 void Scan::collect_more_leaves(std::size_t limit) {
   const absl::Cleanup accepts_columns = [this, columns = std::exchange(columns_, nullptr)] {
     columns_ = columns;
@@ -350,9 +357,55 @@ void Scan::end_at_last_key() {
   }
 }
 
+// Returns whether it has reached this scan.
+bool Scan::step_from_far_end() {
+  Scan& other = *oncoming_;
+  other.entries_.clear();
+  if (!other.load_next_leaf()) {
+    return true;
+  }
+  other.collect_visible(SIZE_MAX);
+  if (!other.entries_.empty()) {
+    beyond_gap_ = other.entries_.back().key;
+  }
+  return !other.more_leaves_ || (forward() ? *other.upper_ <= lower_ : other.lower_ >= *upper_);
+}
+
+// The same can happen in the middle of the range. But a scan that comes the other way passes the
+// place where rows are added at once. When the two meet, it has found where the gap ends.
+void Scan::approach_from_far_end() {
+  if (!oncoming_) {
+    beyond_gap_ = pause_ && !(upper_ && *upper_ <= *pause_) ? pause_ : std::nullopt;
+    oncoming_ = std::make_unique<Scan>(tree_.for_use(ReadUse::kEstimate),
+                                       KeyRange{lower_, beyond_gap_ ? beyond_gap_ : upper_},
+                                       forward() ? Direction::kBackward : Direction::kForward);
+    oncoming_->only_read();
+  }
+  absl::Cleanup end = [&] { oncoming_.reset(); };
+  bool has_met = false;
+  if (!log::is_undamaged([&] { has_met = step_from_far_end(); })) {
+    return;
+  }
+  if (!has_met) {
+    return std::move(end).Cancel();
+  }
+  if (!beyond_gap_) {
+    more_leaves_ = false;
+  } else if (forward()) {
+    lower_ = std::max(lower_, *beyond_gap_);
+  } else {
+    upper_ = std::min(*upper_, *beyond_gap_ + '\0');
+  }
+}
+
 void Scan::pass_empty_leaf() {
-  if (empty_leaves_ >= kLeavesInGap && !tally_.is_settled && !is_cut_short_) {
+  if (empty_leaves_ < kLeavesInGap) {
+    oncoming_.reset();
+  } else if (!tally_.is_settled && !is_cut_short_) {
     end_at_last_key();
+  } else if (!tally_.is_settled && empty_leaves_ % kLeavesPerOncomingLeaf == 0 && !shows_unseen_ &&
+             !is_at_pause()) {
+    approach_from_far_end();
   }
   if (!view().is_lasting_snapshot()) {
     return;

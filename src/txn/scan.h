@@ -47,6 +47,7 @@ class Scan {
   void pause_at(std::optional<std::string> key) {
     pause_ = std::move(key);
     tally_ = {};
+    oncoming_.reset();
   }
   // Once next() has been empty: the key that it would go on from. None at the end.
   std::optional<std::string_view> paused_at() const {
@@ -84,6 +85,7 @@ class Scan {
   tree::LeafStream::Reach reach() const;
   bool load_short_range();
   void collect(std::size_t limit);
+  void collect_visible(std::size_t limit);
   bool sees(const tree::Stamp& stamp);
   void find_old_versions(std::size_t limit);
   void step_walks();
@@ -95,6 +97,8 @@ class Scan {
   void note_if_dead();
   void pass_empty_leaf();
   void end_at_last_key();
+  void approach_from_far_end();
+  bool step_from_far_end();
   void record_progress();
 
   TreeView tree_;
@@ -114,6 +118,9 @@ class Scan {
   // Leaves in a row that have given nothing, with the current one, and where the first ended.
   std::size_t empty_leaves_ = 0;
   std::string gap_start_;
+  // In a long run of those: a scan that comes the other way, and the nearest key that may show.
+  std::unique_ptr<Scan> oncoming_;
+  std::optional<std::string> beyond_gap_;
 
   std::unique_ptr<tree::PageBuffer> leaf_ = std::make_unique_for_overwrite<tree::PageBuffer>();
   tree::LeafStream stream_;

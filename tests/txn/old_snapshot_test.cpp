@@ -55,6 +55,50 @@ TEST_F(OldSnapshotTest, AScanEndsThoughRowsAreAddedFasterThanItPassesThem) {
   EXPECT_LT(rows, kMostRows);
 }
 
+TEST_F(OldSnapshotTest, AScanEndsThoughRowsAreAddedInTheMiddleOfItsRange) {
+  constexpr std::size_t kPadding = 500;
+  constexpr std::uint64_t kLast = 200'000;
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    const bool is_forward = direction == Direction::kForward;
+    const std::uint64_t base = is_forward ? 0 : 2 * kLast;
+    fill(base, base + 100, kPadding);
+    fill(base + kLast, base + kLast + 100, kPadding);
+    Client reader(primary(), tree_);
+    const View view = reader.begin_statement(Intent::kRead);
+    constexpr std::uint64_t kMostAdded = 30'000;
+    std::uint64_t added = 0;
+    const ScheduleHook adds("scan.before_leaf", [&] {
+      if (added < kMostAdded) {
+        const std::uint64_t first = base + (is_forward ? 100 + added : kLast - 100 - added);
+        fill(first, first + 100, kPadding);
+        added += 100;
+      }
+    });
+    const std::string lower = key_of(base, kPadding);
+    EXPECT_EQ(scan_rows(view, tree_, {.lower = lower}, direction).size(), 200);
+    EXPECT_LT(added, kMostAdded);
+  }
+}
+
+TEST_F(OldSnapshotTest, AScanFindsEveryRowBetweenLongRunsOfNewerOnes) {
+  constexpr std::size_t kPadding = 500;
+  const std::array<std::uint64_t, 7> old{0, 700, 701, 1500, 4000, 4600, 4700};
+  for (const std::uint64_t number : old) {
+    fill(number, number + 1, kPadding);
+  }
+  Client reader(primary(), tree_);
+  const Rows before = reader.rows();
+  const View forwards = reader.begin_statement(Intent::kRead);
+  fill(5000, 5001, kPadding);
+  const View backwards = reader.begin_statement(Intent::kRead);  // It shares no gap that is found.
+  for (std::size_t each = 1; each < old.size(); ++each) {
+    fill(old[each - 1] + 1, old[each], kPadding);
+  }
+  remove_range(1000, 2000, kPadding);
+  EXPECT_TRUE(scan_rows(forwards, tree_) == before);
+  EXPECT_EQ(scan_rows(backwards, tree_, {}, Direction::kBackward).size(), old.size() + 1);
+}
+
 TEST_F(OldSnapshotTest, AScanFindsItsLastRowsBeyondManyNewerOnes) {
   constexpr std::size_t kPadding = 500;
   fill(5000, 5040, kPadding);
