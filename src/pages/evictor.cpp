@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/long_wait.h"
+#include "io/waiting_disk.h"
 #include "runtime/task.h"
 #include "runtime/wait_event.h"
 
@@ -152,9 +153,11 @@ Frame& Evictor::take_frame(runtime::Interruptible interruptible) {
     }
     if (!disk_.is_out_of_room()) {
       runtime::run_blocking([this] { evict_or_wait(); });
-    } else if (Frame* frame = frames_.try_take_free(Frames::Take::kEvenLast)) {
-      return *frame;
     } else {
+      io::give_up_if_out_of_room(disk_);  // The last frames are not for work that can be put off.
+      if (Frame* frame = frames_.try_take_free(Frames::Take::kEvenLast)) {
+        return *frame;
+      }
       free_any_clean();
     }
     if (interruptible == runtime::Interruptible::kYes) {

@@ -7,6 +7,9 @@
 #include <functional>
 #include <utility>
 
+#include "base/schedule_point.h"
+#include "io/waiting_disk.h"
+
 namespace baton::pages {
 namespace {
 
@@ -333,11 +336,16 @@ Slice::Queued Merger::measure() {
 
 // Replay reads no page that it can queue for, so this may be the first to find one damaged. It is
 // then repaired like any other, or on a standalone node keeps its queue.
+//
+// On a full disk a dirty page keeps its frame, so none of those that readers need is made dirty.
 void Merger::mark_for_writing(PageId page) {
   try {
-    if (std::optional<WriteGuard> latched = pool_.write_if_kept(page, Form::kAny)) {
-      latched->mark_for_writing();
-    }
+    io::try_without_waiting([&] {
+      std::optional<WriteGuard> latched = pool_.write_if_kept(page, Form::kAny);
+      if (latched && !evictor_.is_down_to_last_frames()) {
+        latched->mark_for_writing();
+      }
+    });
   } catch (const SqlError& error) {
     spdlog::debug("changes cannot be merged: {}", error.message);
   }
@@ -346,7 +354,10 @@ void Merger::mark_for_writing(PageId page) {
 // Every wait comes before the first claim. A page that is passed over comes round again. Returns
 // how many it wrote.
 std::size_t Merger::write(std::span<const PageId> pages, WriteBatch& batch) {
-  std::ranges::for_each(pages, [this](PageId page) { mark_for_writing(page); });
+  for (const PageId page : pages) {
+    schedule_point("merger.before_page");
+    mark_for_writing(page);
+  }
   for (const PageId page : pages) {
     if (Frame* frame = frames_.find(page)) {
       batch.add(*frame, log_.saved());

@@ -312,6 +312,14 @@ void Room::set_peers(Peers kind, std::vector<PeerRoom> peers) {
   changed.log_limit = log_limit;
 }
 
+bool Room::has_a_voter_free(std::uint64_t bytes) const {
+  const std::scoped_lock lock(mutex_);
+  const std::vector<PeerRoom>& voters = group(Peers::kVoters).peers;
+  return voters.empty() || std::ranges::any_of(voters, [&](const PeerRoom& voter) {
+           return voter.disk.available >= bytes;
+         });
+}
+
 std::vector<PeerRoom> Room::peers_to_fit() const {
   std::vector<PeerRoom> found;
   const std::scoped_lock lock(mutex_);

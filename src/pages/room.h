@@ -65,6 +65,10 @@ class Room {
   // disk count as full: a full primary hands over, and each successor would inherit it in turn.
   void inherit(std::uint64_t bytes) { inherited_ += bytes; }
   void withdraw_inherited(std::uint64_t bytes) { inherited_ -= bytes; }
+  // The log that all of those would take.
+  std::uint64_t rollback_bytes() const {
+    return promised_.load(std::memory_order_relaxed) + inherited_.load(std::memory_order_relaxed);
+  }
   // Whether this node lacks the room for new data.
   bool is_short() const;
   std::uint64_t available() const { return available_; }
@@ -92,6 +96,8 @@ class Room {
     return static_cast<std::int64_t>(rollback_bytes()) >
            group(kind).spare.load(std::memory_order_relaxed);
   }
+  // Whether any voter has so many bytes free, or none has said.
+  bool has_a_voter_free(std::uint64_t bytes) const;
   // On this node's account or on theirs.
   bool refuses_writes() const {
     return is_short() || are_full(Peers::kVoters) || are_full(Peers::kPageServers);
@@ -122,9 +128,6 @@ class Room {
   };
 
   const Group& group(Peers kind) const { return groups_[raw(kind)]; }
-  std::uint64_t rollback_bytes() const {
-    return promised_.load(std::memory_order_relaxed) + inherited_.load(std::memory_order_relaxed);
-  }
   Lsn applied() const;
   std::uint64_t debt() const;
   bool is_leading() const { return replayed_.load(std::memory_order_relaxed) == kAnyPosition; }

@@ -40,6 +40,23 @@ void refuse_if_full(const Core& core) {
   }
 }
 
+// Voters with no room for another file can save only what fits in the present one. A primary whose
+// log went further would step down, and then no node would answer. The margin is for cleanup.
+void refuse_beyond_voters_file(const Core& core, std::uint64_t more_bytes) {
+  const pages::Room& room = core.forest.pool.room();
+  const std::uint64_t segment_bytes = core.options.storage.log_segment_bytes;
+  if (!room.are_full(pages::Room::Peers::kVoters) || room.has_a_voter_free(segment_bytes))
+      [[likely]] {
+    return;
+  }
+  const Lsn end = core.log.appended() + more_bytes + segment_bytes / 16;
+  if (raw(end) / segment_bytes != raw(core.log.saved()) / segment_bytes) {
+    throw SqlError(sqlstate::kDiskFull,
+                   "could not write: the synchronous replicas' disks have no room for more log")
+        .with_hint("Writes are taken again as soon as there is room.");
+  }
+}
+
 }  // namespace
 
 // The catalog stays open, so that tables and replication slots can be dropped.
@@ -51,6 +68,8 @@ void require_room(const Core& core, TreeId tree, TxnId writer) {
     do {
       refuse_if_full(core);
     } while (core.forest.pool.room().pause_if_due());
+  } else if (tree == kCatalogTree && core.order.leading()) {
+    refuse_beyond_voters_file(core, core.forest.pool.room().rollback_bytes());
   }
   core.log.await_allowance();
   while (core.holds_on_writers.load(std::memory_order_relaxed) != 0) [[unlikely]] {
@@ -75,6 +94,7 @@ Lsn commit_schema_change(Core& core, const Commit& commit) {
   bool holds_writers = false;
   const absl::Cleanup lets_them_go = [&] { core.holds_on_writers -= holds_writers ? 1 : 0; };
   while (true) {
+    refuse_beyond_voters_file(core, 0);
     if (const auto segment = segment_of(log.durable());
         segment == segment_of(log.appended() + margin)) {
       schedule_point("commit.found_room");

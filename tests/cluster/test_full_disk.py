@@ -88,3 +88,20 @@ def test_with_nowhere_to_save_them_writes_are_refused_and_reads_go_on(start_clus
             assert session.execute("SELECT count(*) FROM marks").fetchone() == count
             session.execute("DROP TABLE unwanted")
         wait_until(lambda: not is_refused(session), "writes are taken")
+
+
+@each_device(but=["data", "log"])
+def test_a_schema_change_whose_log_the_voters_cannot_store_is_refused(start_cluster):
+    cluster = start_cluster(replicas=1)
+    cluster.psql("CREATE TABLE marks (n int)")
+    folder = move_to_small_disk(cluster, 1)
+    define = "CREATE OR REPLACE FUNCTION f() RETURNS text LANGUAGE sql AS $$ SELECT '{}' $$"
+    with cluster.connect(0) as session:
+        with filled(folder, leave=0):
+            wait_until(lambda: is_refused(session), "writes are refused")
+            with pytest.raises(psycopg.errors.DiskFull):
+                for _ in range(2000):
+                    session.execute(define.format(os.urandom(25_000).hex()))
+            assert session.execute("SELECT length(f())").fetchone() == (50_000,)
+        wait_until(lambda: not is_refused(session), "writes are taken")
+        session.execute(define.format("with room"))

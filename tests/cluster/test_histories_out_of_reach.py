@@ -2,11 +2,14 @@
 
 import shutil
 import struct
+import subprocess
+from pathlib import Path
 
 import pytest
 import test_backup
 from etcd_faults import Etcd, says
 from harness import paused, wait_until
+from log_devices import set_log_dir
 from test_backup import filler
 from test_definitions_across_releases import change_program
 from test_restored_memory import HEADER_BYTES, LOG_START, frame
@@ -131,6 +134,26 @@ def test_log_after_the_last_known_checksum_is_kept(start_cluster):
     assert cluster.rows("TABLE marks", 3) == [("other history",)]
     assert has(folder, "uncompared-*/*", b"first history")
     assert not list(folder.glob("given-up-*"))
+
+
+@pytest.mark.long
+def test_a_bad_block_in_that_log_does_not_stop_the_copy(start_cluster, tmp_path, monkeypatch):
+    library, home = tmp_path / "disk.so", tmp_path / "logs"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("unreadable_block.c"),
+                    "-o", library], check=True)
+    cluster = start_cluster(replicas=3)
+    cluster.kill(3)
+    home.mkdir(mode=0o700)
+    set_log_dir(cluster, 3, home)
+    cluster.start_node(3)
+    folder = leave_behind(cluster, OTHER_COMMIT)
+    monkeypatch.setenv("BAD_FILE", str((folder / FIRST_SEGMENT).resolve()))
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    return_too_late(cluster)
+    cluster.wait_until_all_serve()
+    assert cluster.rows("TABLE marks", 3) == [("other history",)]
+    assert has(folder, "uncompared-*/*", b"first history")
+    assert "zeros for the block at 8388608" in (cluster.folder / "node3.log").read_text()
 
 
 @pytest.mark.parametrize("work", ["", OTHER_COMMIT], ids=["same", "other"])

@@ -1,3 +1,4 @@
+#include <future>
 #include <thread>
 
 #include "io/waiting_disk.h"
@@ -38,6 +39,55 @@ TEST(Room, WritersAreSlowedBeforeTheyMustWaitAndTheCauseIsCounted) {
   room.set_peers(Room::Peers::kVoters, {{{.capacity = 1, .log_limit = log::kLogStart}}});
   EXPECT_TRUE(room.must_wait());
   EXPECT_GT(tally.peer_delay_microseconds, 0);
+}
+
+// The merger has begun a batch when the disk fills, and writers take every frame that they may.
+TEST(Room, AMergerLeavesTheLastFramesToReaders) {
+  constexpr std::uint64_t kPages = 400;
+  SimDisk sim;
+  io::WaitingDisk disk(sim, [] { return io::Disk::kEndlessBytes; });
+  StorageOptions options = tiny_storage(sim);
+  options.disk = &disk;
+  std::atomic<bool> is_held = false;
+  std::atomic<int> pages_begun = 0;
+  const ScheduleHook holds("merger.before_page", [&] {
+    ++pages_begun;
+    is_held.wait(true);
+  });
+  Counters counters(options);
+  counters.lead();
+  const auto add_to_all = [&](const auto& goes_on) {
+    for (std::uint64_t page = 0; page < kPages && goes_on(); page += 2) {
+      const Lsn position = counters.add(PageId{page}, PageId{page + 1});
+      counters.storage.log().wait_saved(position, kNever, kUninterrupted);
+    }
+  };
+  add_to_all([] { return true; });
+  ASSERT_TRUE(counters.storage.checkpoint_now(kNever));
+  is_held = true;
+  for (const int before = pages_begun; pages_begun == before;) {
+    add_to_all([&] { return pages_begun == before; });
+  }
+
+  counters.add(PageId{0}, PageId{1});
+  sim.set_full(true);
+  auto checkpoint =
+      std::async(std::launch::async, [&] { return counters.storage.checkpoint_now(kNever); });
+  EXPECT_TRUE(eventually([&] { return disk.is_out_of_room(); }));
+  for (std::uint64_t page = kPages; !counters.storage.room().must_wait(); ++page) {
+    counters.storage.pool().create(PageId{page}).mark_for_writing();
+  }
+  const int held_at = pages_begun;
+  is_held = false;
+  is_held.notify_all();
+  EXPECT_TRUE(eventually([&] { return pages_begun >= held_at + 2; }));
+  auto reads = std::async(std::launch::async, [&] {
+    for (std::uint64_t page = 0; page < kPages; ++page) {
+      counters.count(PageId{page});
+    }
+  });
+  EXPECT_EQ(reads.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  sim.set_full(false);
 }
 
 TEST(RoomDeathTest, NobodyIsDelayedUnderALatch) {

@@ -1,13 +1,15 @@
 #include "cluster/recovery/given_up.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
 
 #include "base/error.h"
 #include "cluster/folder.h"
-#include "io/lodged_folder.h"
+#include "io/memory.h"
 #include "io/waiting_disk.h"
 #include "log/file_format.h"
 #include "pages/folder.h"
@@ -22,14 +24,55 @@ namespace fs = std::filesystem;
 constexpr std::array kFoldersOfData = {"log", "pages"};
 constexpr const char* kGivenUpMark = "was-given-up";  // An empty folder.
 
-void link_folder(const fs::path& from, const fs::path& to) {
-  if (fs::is_symlink(from)) {  // To another device.
-    return io::copy_files(from, to);
+// Zeros stand for blocks that cannot be read. Nobody could have those anyway, and the node must not
+// go without its copy for their sake.
+void copy_what_can_be_read(const fs::path& from, const fs::path& to) {
+  constexpr std::size_t kStepBytes = 1 << 20;
+  const std::unique_ptr<io::File> source = io::system_disk().open(from, io::Disk::Create::kNo);
+  const std::unique_ptr<io::File> copy = io::system_disk().open(to, io::Disk::Create::kIfMissing);
+  const auto try_read = [&](std::uint64_t offset, std::span<char> blocks) {
+    try {
+      source->read(offset, blocks);
+      return true;
+    } catch (const SqlError&) {
+      return false;
+    }
+  };
+  const io::Mapping buffer(kStepBytes);
+  const std::uint64_t size = source->size();
+  for (std::uint64_t offset = 0; offset < size; offset += kStepBytes) {
+    const std::uint64_t blocks =
+        (std::min<std::uint64_t>(kStepBytes, size - offset) + io::kBlockBytes - 1) /
+        io::kBlockBytes;
+    const std::span<char> step(buffer.data(), blocks * io::kBlockBytes);
+    const bool is_whole = try_read(offset, step);
+    for (std::size_t at = 0; !is_whole && at < step.size(); at += io::kBlockBytes) {
+      if (const std::span<char> block = step.subspan(at, io::kBlockBytes);
+          !try_read(offset + at, block)) {
+        spdlog::warn("\"{}\" has zeros for the block at {}, which could not be read", to.string(),
+                     offset + at);
+        std::ranges::fill(block, 0);
+      }
+    }
+    copy->write(offset, step);
   }
+  copy->resize(size);
+  copy->sync();
+}
+
+void link_file(const fs::path& from, const fs::path& to) {
+  if (fs::is_symlink(from.parent_path())) {  // To another device.
+    copy_what_can_be_read(from, to);
+  } else {
+    fs::create_hard_link(from, to);
+  }
+}
+
+void link_folder(const fs::path& from, const fs::path& to) {
   io::Disk& disk = io::system_disk();
   disk.create_folder(to);
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
-    fs::create_hard_link(entry, to / entry.path().filename());
+    link_file(entry, to / entry.path().filename());
   }
   disk.sync_folder(to);
 }
@@ -84,12 +127,7 @@ fs::path set_log_aside(const fs::path& dir, Epoch epoch, Lsn from, Lsn end) {
   disk.create_folder(aside);
   for (const Lsn start : starts) {
     const std::string name = log::numbered_name(raw(start));
-    if (fs::is_symlink(log_dir)) {  // To another device.
-      fs::copy_file(log_dir / name, aside / name);
-      disk.open(aside / name, io::Disk::Create::kNo)->sync();
-    } else {
-      fs::create_hard_link(log_dir / name, aside / name);
-    }
+    link_file(log_dir / name, aside / name);
   }
   disk.sync_folder(aside);
   disk.sync_folder(dir);
