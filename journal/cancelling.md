@@ -22,4 +22,4 @@ could make work faster than it is undone.
 `bench/run_peak.py --cases cancel --accounts 300000 --memory 128MB --rate 3000`, three runs in turn with dba5cdf4: the payment waited 24, 19 and 4 ms, where it had waited 1,617, 1,514 and 1,236. The job's own wait fell in the same way.
 The payment's gain is from undoing ahead, and the job's from the background, but the two were timed only together. The other payers' p99 got no better. It stayed over 10 ms for longer than before in all three runs, on four cores that the background's work now shares.
 
-Left as it was: a schema change rolls back in its session and keeps its table locks until then. A rollback to a savepoint frees its stamps at once, but its session, and locks from `FOR UPDATE`, wait for the end.
+Left as it was then, and [since fixed](bugs/large-undo-kept-its-locks.md): a schema change rolls back in its session and keeps its table locks until then. A rollback to a savepoint frees its stamps at once, but its session, and locks from `FOR UPDATE`, wait for the end.

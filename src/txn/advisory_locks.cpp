@@ -9,6 +9,12 @@
 #include "base/schedule_point.h"
 
 namespace baton::txn {
+namespace {
+
+// Part of what a session costs, so that others' locks never refuse a job its guard.
+constexpr std::size_t kUncountedAdvisoryLocks = 16;
+
+}  // namespace
 
 // The name is the number and then `is_pair`. A table's is a number alone.
 std::optional<AdvisoryLock> AdvisoryLock::named(const LockName& name, LockMode mode) {
@@ -21,10 +27,10 @@ std::optional<AdvisoryLock> AdvisoryLock::named(const LockName& name, LockMode m
 
 std::optional<Grant> AdvisoryLocks::acquire(const AdvisoryLock& lock, bool may_wait,
                                             Deadline deadline) {
-  absl::Cleanup on_failure = [&] { budget_.give_back(LockBudget::kEntryBytes); };
+  const std::size_t bytes = holds_.size() < kUncountedAdvisoryLocks ? 0 : LockBudget::kEntryBytes;
+  absl::Cleanup on_failure = [&] { budget_.give_back(bytes); };
   // Row locks need the rest.
-  if (!budget_.take(LockBudget::kEntryBytes) ||
-      holds_.size() * LockBudget::kEntryBytes >= budget_.limit() / 2) {
+  if (bytes != 0 && (!budget_.take(bytes) || holds_.size() * bytes >= budget_.limit() / 2)) {
     throw budget_.exhausted();
   }
   std::string key;
@@ -71,7 +77,9 @@ bool AdvisoryLocks::lock(const AdvisoryLock& lock, AdvisoryScope scope, bool may
 void AdvisoryLocks::release_if_unused(Holds::iterator hold, runtime::WakeBatch& wakes) {
   if (hold->second.by_session == 0 && !hold->second.by_transaction) {
     locks_.release(locker_, hold->second.grant, wakes);
-    budget_.give_back(LockBudget::kEntryBytes);
+    if (holds_.size() > kUncountedAdvisoryLocks) {
+      budget_.give_back(LockBudget::kEntryBytes);
+    }
     const std::scoped_lock guard(holds_lock_);
     holds_.erase(hold);
   }

@@ -2,15 +2,25 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 
 namespace baton::txn {
 
-BulkLocks::Set& BulkLocks::open(Locker& holder, TreeId tree, LockMode mode,
-                                std::uint64_t first_number) {
-  const std::scoped_lock guard(lock_);
-  sets_.emplace_back(*this, holder, tree, mode, first_number);
-  update_strongest(tree);
-  return sets_.back();
+void BulkLocks::hold(Sets& own, Locker& holder, const LockName& row, LockMode mode,
+                     std::uint64_t number) {
+  const auto found = std::find_if(own.rbegin(), own.rend(), [&](const Set* each) {
+    return each->tree == row.tree && each->mode == mode;
+  });
+  Set* set = found != own.rend() ? *found : nullptr;
+  if (set == nullptr) {
+    auto keys = own.empty() ? std::make_shared<LockedKeys>(budget_, folder_) : own.front()->keys;
+    own.reserve(own.size() + 1);
+    const std::scoped_lock guard(lock_);
+    set = own.emplace_back(&sets_.emplace_back(holder, row.tree, mode, std::move(keys), number));
+    update_strongest(row.tree);
+  }
+  set->keys->add(set->hash_of(row.key), number);
+  set->end_number = number + 1;
 }
 
 void BulkLocks::update_strongest(TreeId tree) {
@@ -24,21 +34,31 @@ void BulkLocks::update_strongest(TreeId tree) {
 }
 
 // Those who wait for a row that stays locked enter its holder again.
-void BulkLocks::release_from(Set& set, std::uint64_t number, std::uint64_t next,
+void BulkLocks::release_from(Sets& own, std::uint64_t number, std::uint64_t next,
                              runtime::WakeBatch& wakes) {
-  if (!set.keys.has_from(number)) {
+  const auto loses_keys = [&](const Set* set) { return set->end_number > number; };
+  for (const Set* set : own | std::views::filter(loses_keys)) {
+    locks_.leave_dependencies_everywhere(set->holder, set->mode);
+  }
+  for (; !own.empty() && own.back()->first_number >= number; own.pop_back()) {
+    close(*own.back(), wakes);
+  }
+  if (own.empty() || !own.front()->keys->has_from(number)) {
     return;
   }
-  locks_.leave_dependencies_everywhere(set.holder, set.mode);
-  set.keys.forget(number, next);
-  const std::scoped_lock guard(lock_);
-  for (const Grant& grant : std::exchange(set.entered, {})) {
-    locks_.release(set.holder, grant, wakes);
+  own.front()->keys->forget(number, next);
+  for (Set* set : own) {
+    if (loses_keys(set)) {
+      set->end_number = number;
+      const std::scoped_lock guard(lock_);
+      for (const Grant& grant : std::exchange(set->entered, {})) {
+        locks_.release(set->holder, grant, wakes);
+      }
+    }
   }
 }
 
 void BulkLocks::close(Set& set, runtime::WakeBatch& wakes) {
-  locks_.leave_dependencies_everywhere(set.holder, set.mode);
   std::list<Set> closed;
   {
     const std::scoped_lock guard(lock_);
@@ -52,12 +72,11 @@ void BulkLocks::close(Set& set, runtime::WakeBatch& wakes) {
 }
 
 bool BulkLocks::search(const Locker& asker, const LockName& row, LockMode mode, bool enters) {
-  const LockedKeys::Hash key = LockedKeys::hash_of(row.key);
   bool found = false;
   const std::scoped_lock guard(lock_);
   for (Set& set : sets_) {
     if (set.tree == row.tree && &set.holder != &asker && conflict(set.mode, mode) &&
-        set.keys.contains(key)) {
+        set.contains(row.key)) {
       if (!enters) {
         return true;
       }

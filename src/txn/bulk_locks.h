@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <list>
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -22,28 +23,30 @@ class BulkLocks {
  public:
   // One transaction's locks of one mode in one tree.
   struct Set {
-    Set(BulkLocks& all, Locker& holder, TreeId tree, LockMode mode, std::uint64_t first_number)
-        : holder(holder),
-          tree(tree),
-          mode(mode),
-          first_number(first_number),
-          keys(all.budget_, all.folder_) {}
+    bool contains(std::string_view key) const { return keys->contains(hash_of(key)); }
+    LockedKeys::Hash hash_of(std::string_view key) const {
+      return LockedKeys::hash_of(key, raw(tree) << 8 | raw(mode));
+    }
 
     Locker& holder;
     const TreeId tree;
     const LockMode mode;
+    // Of all the transaction's sets, so that its memory and its file do not grow with the trees.
+    const std::shared_ptr<LockedKeys> keys;
     const std::uint64_t first_number;
-    LockedKeys keys;
+    std::uint64_t end_number = 0;
     std::vector<Grant> entered;  // Guarded by lock_.
   };
+  // A transaction's, oldest first.
+  using Sets = std::vector<Set*>;
 
   BulkLocks(LockTable& locks, LockBudget& budget, std::filesystem::path folder)
       : locks_(locks), budget_(budget), folder_(std::move(folder)) {}
 
-  Set& open(Locker& holder, TreeId tree, LockMode mode, std::uint64_t first_number);
+  // `number` rises with each of the holder's locks.
+  void hold(Sets& own, Locker& holder, const LockName& row, LockMode mode, std::uint64_t number);
   // Releases the locks from `number` on. The holder's next lock has the number `next`.
-  void release_from(Set& set, std::uint64_t number, std::uint64_t next, runtime::WakeBatch& wakes);
-  void close(Set& set, runtime::WakeBatch& wakes);
+  void release_from(Sets& own, std::uint64_t number, std::uint64_t next, runtime::WakeBatch& wakes);
 
   // Whether any hold the row against `mode`. With `enters`, it enters them in the lock table.
   bool find_holders(const Locker& asker, const LockName& row, LockMode mode, bool enters) {
@@ -57,6 +60,7 @@ class BulkLocks {
  private:
   std::atomic<int>& strongest_of(TreeId tree) { return strongest_[raw(tree) % strongest_.size()]; }
   void update_strongest(TreeId tree) REQUIRES_LOCK(lock_);
+  void close(Set& set, runtime::WakeBatch& wakes);
   bool search(const Locker& asker, const LockName& row, LockMode mode, bool enters);
 
   LockTable& locks_;

@@ -35,27 +35,6 @@ bool stands_for_farther(LockMode ahead, LockMode behind) {
   return barred_by(ahead).includes(barred_by(behind));
 }
 
-// What Lock::for_each_blocker finds in the queue, for all its waiters in one pass from the head.
-class WaitersAhead {
- public:
-  auto of(LockMode mode) const { return by_mode_[raw(mode)] | std::views::reverse; }
-
-  void add(const Locker& waiter) {
-    for (std::size_t each = 0; each < by_mode_.size(); ++each) {
-      const auto mode = static_cast<LockMode>(each);
-      if (!waiter.standing_aside && conflict(waiter.awaited_mode, mode)) {
-        if (stands_for_farther(waiter.awaited_mode, mode)) {
-          by_mode_[each].clear();
-        }
-        by_mode_[each].push_back(&waiter);
-      }
-    }
-  }
-
- private:
-  std::array<std::vector<const Locker*>, kBarredModes.size()> by_mode_;
-};
-
 }  // namespace
 
 // Guarded by its shard's lock.
@@ -588,31 +567,45 @@ std::vector<LockWait> LockTable::list_waits() {
   for (Shard& shard : shards_) {
     const std::scoped_lock guard(shard.lock);
     for (const auto& [name, lock] : shard.locks) {
-      WaitersAhead ahead;
+      if (lock->waiters.empty()) {
+        continue;
+      }
+      std::vector<bool> is_listed(lock->holders.size());
+      // A waiter leaves out its own holds, so the first two of a mode list all that any would.
+      std::array<int, kBarredModes.size()> waiters_of_mode{};
       for (const Locker& waiter : lock->waiters) {
-        LockWait wait{&waiter, lock->tree, lock->key, waiter.awaited_mode};
-        for (const Lock::Holder& holder : lock->holders) {
-          if (holder.locker != &waiter && conflict(holder.mode, wait.mode)) {
+        LockWait& wait = waits.emplace_back(&waiter, lock->tree, lock->key, waiter.awaited_mode);
+        if (++waiters_of_mode[raw(wait.mode)] > 2) {
+          continue;
+        }
+        for (std::size_t index = 0; const Lock::Holder& holder : lock->holders) {
+          if (!is_listed[index] && holder.locker != &waiter && conflict(holder.mode, wait.mode)) {
+            is_listed[index] = true;
             wait.holders.emplace_back(holder.locker, holder.mode);
           }
+          ++index;
         }
-        absl::flat_hash_set<const Locker*> listed;  // One may have several holds.
-        listed.reserve(wait.holders.size());
-        const auto list = [&](const Locker& other) {
-          if (listed.insert(&other).second) {
-            wait.blockers.push_back(&other);
-          }
-        };
-        lock->for_each_blocker(waiter, Blockers::kHolders, list);
-        for (const Locker* other : ahead.of(wait.mode)) {
-          list(*other);
-        }
-        ahead.add(waiter);
-        waits.push_back(std::move(wait));
       }
     }
   }
   return waits;
+}
+
+std::vector<const Locker*> LockTable::list_blockers(const Locker* waiter) {
+  std::vector<const Locker*> blockers;
+  for (Shard& shard : shards_) {
+    const std::scoped_lock guard(shard.lock);
+    for (const auto& [name, lock] : shard.locks) {
+      if (std::ranges::any_of(lock->waiters, [&](const Locker& each) { return &each == waiter; })) {
+        lock->for_each_blocker(*waiter, Blockers::kHoldersAndQueue,
+                               [&](const Locker& other) { blockers.push_back(&other); });
+      }
+    }
+  }
+  absl::flat_hash_set<const Locker*> listed;  // One may have several holds.
+  listed.reserve(blockers.size());
+  std::erase_if(blockers, [&](const Locker* each) { return !listed.insert(each).second; });
+  return blockers;
 }
 
 }  // namespace baton::txn

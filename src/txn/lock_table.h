@@ -88,8 +88,8 @@ struct LockWait {
   TreeId tree;
   std::string key;
   LockMode mode;
-  std::vector<std::pair<const Locker*, LockMode>> holders;  // Those that conflict with it.
-  std::vector<const Locker*> blockers;                      // Those, and any ahead in the queue.
+  // Those that conflict with it, unless an earlier wait for the same lock has listed them.
+  std::vector<std::pair<const Locker*, LockMode>> holders;
 };
 
 class LockTable {
@@ -135,6 +135,8 @@ class LockTable {
 
   // For people to look at: it is not of one instant.
   std::vector<LockWait> list_waits();
+  // The holders that it conflicts with, and any ahead in the queue. None unless it waits.
+  std::vector<const Locker*> list_blockers(const Locker* waiter);
 
  private:
   struct alignas(kCacheLineBytes) Shard {

@@ -56,9 +56,10 @@ class Bits {
 
 }  // namespace
 
-LockedKeys::Hash LockedKeys::hash_of(std::string_view key) {
+LockedKeys::Hash LockedKeys::hash_of(std::string_view key, std::uint64_t kind) {
   static const std::uint64_t seed = std::random_device()();
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(key.data(), key.size(), seed);
+  const XXH128_hash_t hash =
+      XXH3_128bits_withSeed(key.data(), key.size(), seed ^ XXH3_64bits(&kind, sizeof kind));
   return {hash.high64, hash.low64};
 }
 

@@ -1,4 +1,4 @@
-// The keys that one transaction has locked in bulk, in one tree and mode. One thread changes it,
+// The keys that one transaction has locked in bulk. One thread changes it,
 // and any may ask.
 //
 // A key is known by 128 bits of hash. The newest few are in memory, and the others in hash tables
@@ -26,7 +26,8 @@ namespace baton::txn {
 class LockedKeys {
  public:
   using Hash = std::pair<std::uint64_t, std::uint64_t>;
-  static Hash hash_of(std::string_view key);
+  // The same key with another `kind` is another.
+  static Hash hash_of(std::string_view key, std::uint64_t kind);
 
   LockedKeys(LockBudget& budget, const std::filesystem::path& folder);
   ~LockedKeys();

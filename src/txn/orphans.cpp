@@ -23,7 +23,7 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core), stranded_(
       orphans_.pop_back();
     }
   };
-  for (const TxnId id : state.snapshot.unfinished) {
+  for (const TxnId id : state.snapshot.unfinished.list()) {
     add(id);
   }
   for (TxnId id = state.snapshot.xmax; id < state.next_id; id = successor(id)) {

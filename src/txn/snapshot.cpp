@@ -23,10 +23,8 @@ void Snapshot::advance(const Ending& ending) {
   }
   if (ending.id < xmax) {
     std::erase(stranded, ending.id);
-    const auto* found = std::ranges::lower_bound(unfinished, ending.id);
-    CHECK(found != unfinished.end() && *found == ending.id, "transaction {} ends twice",
-          raw(ending.id));
-    unfinished.erase(found);
+    const bool was_unfinished = unfinished.erase(ending.id);
+    CHECK(was_unfinished, "transaction {} ends twice", raw(ending.id));
     return;
   }
   const TxnId end = ending.skipped_from != TxnId{} ? ending.skipped_from : ending.id;
@@ -37,17 +35,18 @@ void Snapshot::advance(const Ending& ending) {
 }
 
 TxnId Snapshot::first_not_stranded() const {
-  const auto* first =
-      std::ranges::find_if_not(unfinished, [this](TxnId id) { return is_stranded(id); });
-  return first == unfinished.end() ? xmax : *first;
+  const std::vector<TxnId> ids = unfinished.list();
+  const auto first = std::ranges::find_if_not(ids, [this](TxnId id) { return is_stranded(id); });
+  return first == ids.end() ? xmax : *first;
 }
 
 // A stranded ID is there twice.
 void Snapshot::encode(ByteWriter& to) const {
   to.varint(position).varint(schema_version).varint(xmax);
-  to.varint(unfinished.size() + stranded.size());
+  const std::vector<TxnId> ids = unfinished.list();
+  to.varint(ids.size() + stranded.size());
   TxnId before{};
-  for (const TxnId id : unfinished) {
+  for (const TxnId id : ids) {
     to.varint(raw(id) - raw(before));
     before = id;
     if (is_stranded(id)) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <chrono>
 #include <optional>
@@ -10,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/ids.h"
+#include "txn/id_list.h"
 
 namespace baton::txn {
 
@@ -53,23 +52,21 @@ struct SkippedIds {
 // An aborted transaction has restored its rows before its record is written, so a reader can treat
 // every finished transaction as committed, and no table of outcomes exists.
 struct Snapshot {
-  Lsn position{};                             // Of the last ending.
-  Lsn schema_version{};                       // Of the last commit that changed the catalog.
-  TxnId xmax{1};                              // This ID and all above it are unfinished.
-  absl::InlinedVector<TxnId, 16> unfinished;  // Those below xmax, in order.
-  std::int64_t commit_time = 0;               // Of the last commit. encode() leaves it out.
-  ClockSetting clock{};                       // The same.
-  TxnId last_unmarked{};                      // The greatest such abort. encode() leaves it out.
-  std::vector<TxnId> stranded;                // Those of the unfinished that will never commit.
+  Lsn position{};                // Of the last ending.
+  Lsn schema_version{};          // Of the last commit that changed the catalog.
+  TxnId xmax{1};                 // This ID and all above it are unfinished.
+  IdList unfinished;             // Those below xmax.
+  std::int64_t commit_time = 0;  // Of the last commit. encode() leaves it out.
+  ClockSetting clock{};          // The same.
+  TxnId last_unmarked{};         // The greatest such abort. encode() leaves it out.
+  std::vector<TxnId> stranded;   // Those of the unfinished that will never commit.
 
   TxnId xmin() const { return unfinished.empty() ? xmax : unfinished.front(); }
   // The floor may rise to here: that is xmin(), were it not for the stranded.
   TxnId horizon() const { return stranded.empty() ? xmin() : first_not_stranded(); }
   bool is_stranded(TxnId id) const { return std::ranges::count(stranded, id) != 0; }
 
-  bool finished(TxnId id) const {
-    return id < xmin() || (id < xmax && !std::ranges::binary_search(unfinished, id));
-  }
+  bool finished(TxnId id) const { return id < xmin() || (id < xmax && !unfinished.contains(id)); }
 
   void advance(const Ending& ending);
 

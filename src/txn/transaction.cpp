@@ -85,6 +85,10 @@ std::vector<Participant::Table> Transaction::table_locks() {
 
 std::vector<LockWait> Transaction::all_lock_waits() const { return core_.locks.list_waits(); }
 
+std::vector<const Locker*> Transaction::blockers() const {
+  return core_.locks.list_blockers(locker());
+}
+
 Pin Transaction::pin_published() {
   Pin pin = core_.pins.pin_published(self_.owner);
   core_.read_lease.await();
@@ -356,39 +360,26 @@ bool Transaction::locks_in_bulk() const {
 
 bool Transaction::holds_for_update(const LockName& row) const {
   const auto is_in = [&](BulkLocks::Set* set) {
-    return set->tree == row.tree && set->mode == LockMode::kUpdate &&
-           set->keys.contains(LockedKeys::hash_of(row.key));
+    return set->tree == row.tree && set->mode == LockMode::kUpdate && set->contains(row.key);
   };
   return (!row_locks_.empty() && core_.locks.holds(self_.locker, row, LockMode::kUpdate)) ||
          std::ranges::any_of(bulk_locks_, is_in);
 }
 
 void Transaction::hold_in_bulk(const LockName& row, LockMode mode) {
-  auto set = std::ranges::find_if(bulk_locks_, [&](const BulkLocks::Set* each) {
-    return each->tree == row.tree && each->mode == mode;
-  });
-  if (set == bulk_locks_.end()) {
-    bulk_locks_.reserve(bulk_locks_.size() + 1);
-    set = bulk_locks_.insert(bulk_locks_.end(),
-                             &core_.bulk_locks.open(self_.locker, row.tree, mode, next_bulk_lock_));
-  }
-  (*set)->keys.add(LockedKeys::hash_of(row.key), next_bulk_lock_++);
+  core_.bulk_locks.hold(bulk_locks_, self_.locker, row, mode, next_bulk_lock_++);
 }
 
 void Transaction::make_room_in_bulk() {
-  for (BulkLocks::Set* set : bulk_locks_) {
-    set->keys.make_room();
+  if (!bulk_locks_.empty()) {
+    bulk_locks_.front()->keys->make_room();
   }
 }
 
 void Transaction::release_row_locks(std::size_t kept, std::uint64_t kept_in_bulk,
                                     runtime::WakeBatch& wakes) {
-  for (; !bulk_locks_.empty() && bulk_locks_.back()->first_number >= kept_in_bulk;
-       bulk_locks_.pop_back()) {
-    core_.bulk_locks.close(*bulk_locks_.back(), wakes);
-  }
-  for (BulkLocks::Set* set : bulk_locks_) {
-    core_.bulk_locks.release_from(*set, kept_in_bulk, next_bulk_lock_, wakes);
+  if (!bulk_locks_.empty()) {
+    core_.bulk_locks.release_from(bulk_locks_, kept_in_bulk, next_bulk_lock_, wakes);
   }
   for (; row_locks_.size() > kept; row_locks_.pop_back()) {
     core_.locks.release(self_.locker, row_locks_.back(), wakes);
@@ -502,11 +493,15 @@ void Transaction::set_undone_from(std::uint64_t statement) {
   core_.participants.set_undone_from(self_, statement, wakes);
 }
 
-// A schema change keeps its tables locked until its part of the catalog is as it was.
+// Then locks go first. Whoever meets a change that is being undone undoes it, as after a crash.
+bool Transaction::has_much_to_undo() const {
+  constexpr std::uint64_t kMostUndoLogUnderLocks = 1 << 20;  // About 10 ms of work, in memory.
+  return self_.undo_log_bytes > kMostUndoLogUnderLocks;
+}
+
+// A session that has changed the schema goes on only once its part of the catalog is as it was.
 bool Transaction::leaves_rollback_to_background() const {
-  constexpr std::uint64_t kMostUndoLogOfSession = 1 << 20;  // About 10 ms of work, in memory.
-  return self_.undo_log_bytes > kMostUndoLogOfSession && !changed_schema_ &&
-         core_.orphans->has_time();
+  return has_much_to_undo() && !changed_schema_ && core_.orphans->has_time();
 }
 
 void Transaction::rollback_to(const Savepoint& savepoint, Rollback whose) {
@@ -520,6 +515,11 @@ void Transaction::rollback_to(const Savepoint& savepoint, Rollback whose) {
   const bool has_changes = undo_.mark() != savepoint.last_versions;
   if (!failed_undo_ && has_changes) {
     set_undone_from(std::uint64_t{savepoint.statements} + 1);
+    if (has_much_to_undo()) {
+      runtime::WakeBatch wakes;
+      release_row_locks(savepoint.locks, savepoint.bulk_locks, wakes);
+      advisory_.release_after(savepoint.advisory_locks, wakes);
+    }
   }
   if (!undo_after(savepoint.last_versions, Undo::kPart)) {
     return;
@@ -572,6 +572,10 @@ void Transaction::rollback() {
   }
   if (id() != TxnId{}) {
     set_undone_from(0);
+    if (has_much_to_undo()) {
+      runtime::WakeBatch wakes;
+      release_locks_after({}, wakes);
+    }
   }
   if (id() != TxnId{} && (leaves_rollback_to_background() || !undo_after({}, Undo::kAll))) {
     core_.orphans->adopt(

@@ -84,6 +84,7 @@ class Transaction {
   const Locker* locker() const { return &self_.locker; }
   std::vector<Participant::Table> table_locks();
   std::vector<LockWait> all_lock_waits() const;
+  std::vector<const Locker*> blockers() const;  // As LockTable::list_blockers() has them.
 
   // Destroy every view first. Returns once the commit is saved, with its position, or zero if
   // nothing was written. If the wait is interrupted it throws an error that ends the session,
@@ -346,6 +347,7 @@ class Transaction {
   enum class Undo : bool { kPart, kAll };  // The second also appends the abort record.
   bool undo_after(const UndoList::Mark& kept, Undo undo);
   void set_undone_from(std::uint64_t statement);
+  bool has_much_to_undo() const;
   bool leaves_rollback_to_background() const;
   Lsn commit_logged();
   void finish();
@@ -375,7 +377,7 @@ class Transaction {
   std::function<Lsn()> check_schema_;
   std::unique_ptr<Validator> spare_validator_;
   std::vector<Grant> row_locks_;
-  std::vector<BulkLocks::Set*> bulk_locks_;
+  BulkLocks::Sets bulk_locks_;
   std::uint64_t next_bulk_lock_ = 0;  // Numbers them. It only rises.
   AdvisoryLocks advisory_;
   std::vector<OwnChanges> own_changes_;  // Oldest first. Some may be of earlier transactions.

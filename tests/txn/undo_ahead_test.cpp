@@ -28,6 +28,13 @@ class UndoAheadTest : public StoreTest {
     }
   }
 
+  static void scribble_much(Client& client) {
+    for (std::uint64_t number = 0; number < kRows / 2; ++number) {
+      client.set(key_of(number), std::string(1000, 'a'));
+      client.set(key_of(number), std::string(1000, 'b'));
+    }
+  }
+
   void take_the_rows(Store& store) {
     Client client(store, tree_);
     EXPECT_EQ(client.set(updated_, expected_[updated_] = "taken"), Outcome::kDone);
@@ -137,13 +144,56 @@ TEST_F(UndoAheadTest, OneWhoIsLateLeavesAKeyThatWasInsertedAgain) {
   EXPECT_TRUE(Client(primary(), tree_).rows() == expected_);
 }
 
+TEST_F(UndoAheadTest, ALargeRollbackToASavepointFreesItsLocksFirst) {
+  const std::string kept = key_of(kRows - 3);
+  const std::string locked = key_of(kRows - 4);
+  Client cancelled(primary(), tree_);
+  cancelled.lock_row(kept, LockMode::kUpdate);
+  const Savepoint savepoint = cancelled.savepoint();
+  cancelled.lock_row(locked, LockMode::kUpdate);
+  scribble(cancelled);
+  scribble_much(cancelled);
+  Gate undoing("undo.after_change");
+  auto rollback = in_background([&] { cancelled.rollback_to(savepoint, Rollback::kUser); });
+  undoing.wait_until_reached();
+  Client other(primary(), tree_);
+  EXPECT_EQ(other.lock_row(locked, LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kDone);
+  EXPECT_EQ(other.lock_row(kept, LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kBusy);
+  take_the_rows(primary());
+  undoing.resume();
+  rollback.get();
+  cancelled.commit();
+  EXPECT_TRUE(Client(primary(), tree_).rows() == expected_);
+}
+
+// Its session undoes it, as one does when the background is busy with others.
+TEST_F(UndoAheadTest, ALargeRollbackOfASchemaChangeFreesItsLocksFirst) {
+  constexpr std::uint64_t kTable = 77;
+  const std::string locked = key_of(kRows - 4);
+  Client cancelled(primary(), tree_);
+  cancelled.lock_table(kTable, TableLock::kExclusive, WaitPolicy::kWait);
+  cancelled.insert(cancelled.newest_view(), kCatalogTree, "shape", "undone");
+  cancelled.lock_row(locked, LockMode::kUpdate);
+  scribble(cancelled);
+  scribble_much(cancelled);
+  Gate undoing("undo.after_change");
+  auto rollback = in_background([&] { cancelled.rollback(); });
+  undoing.wait_until_reached();
+  Client other(primary(), tree_);
+  EXPECT_TRUE(other.lock_table(kTable, TableLock::kExclusive, WaitPolicy::kNoWait));
+  EXPECT_EQ(other.lock_row(locked, LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kDone);
+  other.commit();
+  take_the_rows(primary());
+  undoing.resume();
+  rollback.get();
+  EXPECT_TRUE(Client(primary(), tree_).rows() == expected_);
+  EXPECT_EQ(Client(primary(), kCatalogTree).get("shape"), std::nullopt);
+}
+
 TEST_F(UndoAheadTest, ALargeRollbackGoesOnInTheBackgroundAndAfterACrash) {
   Client cancelled(primary(), tree_);
   scribble(cancelled);
-  for (std::uint64_t number = 0; number < kRows / 2; ++number) {
-    cancelled.set(key_of(number), std::string(1000, 'a'));
-    cancelled.set(key_of(number), std::string(1000, 'b'));
-  }
+  scribble_much(cancelled);
   Gate undoing("undo.after_change");
   cancelled.rollback();
   undoing.wait_until_reached();

@@ -65,13 +65,10 @@ bool terminate_and_wait(const Call& call, std::int32_t pid, std::int64_t millise
 
 Value blocking_pids(const Call& call, std::int32_t pid) {
   Environment& env = env_of(call);
-  runtime::yield_point();  // Each call lists every lock.
+  runtime::yield_point();  // Each call passes every lock.
   std::vector<Value> pids;
-  for (const LockRow& row : env.engine.activities.list_locks(env.transaction)) {
-    if (row.pid == pid) {
-      std::ranges::transform(row.blockers, std::back_inserter(pids), Value::of_int);
-    }
-  }
+  std::ranges::transform(env.engine.activities.list_blockers(pid), std::back_inserter(pids),
+                         Value::of_int);
   return types::make_array(kInt4, pids, call.arena());
 }
 

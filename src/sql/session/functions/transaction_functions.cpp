@@ -39,7 +39,7 @@ std::string current_snapshot(const Call& call) {
   const txn::Snapshot& snapshot = env.transaction.show_snapshot(*env.running_view());
   types::IdSnapshot shown{static_cast<std::int64_t>(raw(snapshot.horizon())),
                           static_cast<std::int64_t>(raw(snapshot.xmax))};
-  for (const TxnId id : snapshot.unfinished) {
+  for (const TxnId id : snapshot.unfinished.list()) {
     if (id != env.transaction.id() && !snapshot.is_stranded(id)) {
       shown.in_progress.push_back(static_cast<std::int64_t>(raw(id)));
     }

@@ -65,12 +65,28 @@ std::vector<LockRow> Activities::list_locks(const txn::Transaction& asker) {
         rows.push_back({pids[holder], wait.tree, row.object, mode});
       }
     }
-    for (const txn::Locker* blocker : wait.blockers) {
-      row.blockers.push_back(pids[blocker]);
-    }
-    rows.push_back(std::move(row));
+    rows.push_back(row);
   }
   return rows;
+}
+
+std::vector<std::int32_t> Activities::list_blockers(std::int32_t pid) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = by_pid_.find(pid);
+  if (found == by_pid_.end()) {
+    return {};
+  }
+  absl::flat_hash_map<const txn::Locker*, std::size_t> places;
+  for (const txn::Locker* blocker : found->second->transaction_.blockers()) {
+    places.emplace(blocker, places.size());
+  }
+  std::vector<std::int32_t> pids(places.size());
+  for (auto each = by_pid_.begin(); each != by_pid_.end() && !places.empty(); ++each) {
+    if (const auto place = places.extract(each->second->transaction_.locker())) {
+      pids[place.mapped()] = each->first;
+    }
+  }
+  return pids;
 }
 
 std::optional<types::Oid> Activities::role_of(std::int32_t pid) {

@@ -49,7 +49,6 @@ struct LockRow {
       0;  // What Transaction::lock_table was given, or the row's number in the list.
   txn::LockMode mode{};
   bool granted = true;
-  std::vector<std::int32_t> blockers;  // Zero stands for work of the node's own.
   std::optional<txn::AdvisoryLock> advisory;
 };
 
@@ -67,6 +66,8 @@ class Activities {
   std::vector<ActivityReport> list();
   std::vector<ProgressRow> list_progress();
   std::vector<LockRow> list_locks(const txn::Transaction& asker);
+  // Those that a session waits for. Zero stands for work of the node's own.
+  std::vector<std::int32_t> list_blockers(std::int32_t pid);
   std::optional<types::Oid> role_of(std::int32_t pid);
   std::size_t count_sessions_of(types::Oid role);
   // Returns whether there is such a session.
