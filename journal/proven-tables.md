@@ -59,6 +59,7 @@ and the stop comes when the stream has passed that look, so that a dropped table
 ## What went wrong on the way
 
 - A comparison restarts the stream three times, and a Baton publisher still had the slot each time. That showed as 13 stops in a run of ordinary migrations. The attempt now waits for its own slot.
+  The first fix missed that the old stream's last confirmation can come late, which failed 18 of 100 runs on a loaded machine.
 - Noting this side's shape again when a verdict was stored used the comparison's older catalog. A streamed `TRUNCATE` in between would have made the table unproven for ever.
 - "All columns' rows were rewritten" is the only trace of an attach and detach on PostgreSQL. It also fired for a plain detach, so it counts only where a publication goes through roots.
 
@@ -75,7 +76,7 @@ which read nothing before. That is the worst cost, and the first to remove. A Ba
 3. **A hold without a restart.** The applier should pause at the snapshot's position and take the verdict itself. Now a large transaction is applied again.
 4. **One marker for every saved shape** on a Baton publisher, with a description that is compared as a look is. Now each kind of change still has its own marker,
    and a rewrite that changes values is a stop, where it should be `checking`.
-5. **The rest of the description:** the types of a composite's fields there, and columns that are replaced or swapped here alone.
+5. **The rest of the description:** the types of a composite's fields, and the parent of partitions that are published by name, as a table of its own.
 6. **A stored state for accepted tables,** so that the view can tell them from proven ones, and one whose changes are held back is not compared in vain.
 7. **Delete the remaining guesses** once a comparison is cheap: the counts after a `TRUNCATE` and of new partitions, `were_made_as_partitions`, `was_only_truncated`, and all else that reads `cmin`, `ctid` or a row's age.
 8. **The generator** should draw other partitions here, two subscriptions, a standby as publisher, mixed releases, a writer beside the steps, and changes that no rule knows. Then 500 fresh seeds.

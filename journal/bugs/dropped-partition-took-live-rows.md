@@ -8,7 +8,7 @@ subscription's rows in it.
 **Cause.** A partition's namesake was taken to hold the same rows, and only the subscription whose publisher had dropped one took notice.
 
 **Fix.** By [the design](../proven-tables.md), a partition that leaves on either side has the table compared, for each subscription that feeds it. So
-does a table that is truncated or rewritten here. The view tells so from the catalog, before the subscription has noticed.
+does a table that is truncated or rewritten here, or whose columns take each other's names. The view tells so from the catalog, before the subscription has noticed.
 
 **Test.** `test_partitions_of_one_name_may_have_other_bounds`, `test_a_drop_for_one_subscription_stops_the_other` and
 `test_a_rewrite_here_is_compared`, in `tests/e2e/test_proven_tables.py`.

@@ -4,10 +4,11 @@ import publishers
 import pytest
 import test_subscriptions
 from harness import wait_until
+from psycopg.conninfo import make_conninfo
 from publishers import catch_up, conninfo_of, subscribe
 from test_changed_sources import COMPARE, DISABLE, ENABLE, stop_of
 from test_changing_subscriptions import REFRESH
-from test_rolling_upgrade import install
+from test_rolling_upgrade import await_versions, install, raise_version
 
 start_postgres = publishers.start_postgres
 postgres, publisher = test_subscriptions.postgres, test_subscriptions.publisher
@@ -107,6 +108,21 @@ def test_a_rewrite_here_is_compared(standalone, publisher, change):
     standalone.psql(change)
     assert standalone.rows(STATE) != [("following",)]
     assert_cured_by_a_copy(standalone, publisher)
+
+
+def test_columns_that_swap_names_here_are_compared(standalone, publisher):
+    follow(standalone, publisher, "CREATE TABLE t (id int PRIMARY KEY, n int, m int DEFAULT 2);")
+    standalone.psql("""ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME m TO n;
+                       ALTER TABLE t RENAME x TO m""")
+    assert_stops(standalone, publisher, "another column has taken the name")
+
+
+def test_a_listed_column_that_had_another_name_for_a_while_is_compared(standalone, postgres):
+    follow(standalone, postgres, "CREATE TABLE t (id int PRIMARY KEY, n int, m int);",
+           "TABLE t (id, n)")
+    swap = "ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME m TO n; ALTER TABLE t RENAME x TO m;"
+    postgres.psql(f"BEGIN; {swap} INSERT INTO t (id, m) VALUES (2, 2); {swap} COMMIT")
+    assert_stops(standalone, postgres, '"public.t"')
 
 
 def test_a_half_done_migration_is_compared_again(standalone, postgres):
@@ -356,6 +372,16 @@ def test_a_comparison_lifts_the_stop_that_disabled_it(standalone, postgres):
     assert_equal(standalone, postgres)
 
 
+def test_a_truncate_that_cannot_be_counted_is_compared(standalone, postgres):
+    """The row filter keeps it from being counted, as origin = none does."""
+    follow(standalone, postgres, PARTITIONED,
+           "TABLE t WHERE (id > 0) WITH (publish_via_partition_root)")
+    postgres.psql(f"BEGIN; TRUNCATE t; {FILL} COMMIT")
+    assert stop_of(standalone, postgres) is None
+    postgres.psql(f"BEGIN; TRUNCATE t; {FILL} TRUNCATE low; COMMIT")
+    assert_cured_by_a_copy(standalone, postgres)
+
+
 def test_a_key_counts_in_a_table_in_order_of_insertion(standalone, start_cluster):
     follow(standalone, start_cluster(replicas=0), PLAIN, options="origin = none", own="""
         CREATE TABLE t (id int PRIMARY KEY, n int) WITH (row_order = insertion);
@@ -383,6 +409,28 @@ def test_a_publisher_at_version_5_hides_no_change(standalone, at_version_5, chan
     assert_stops(standalone, at_version_5, '"public.t" may differ')
 
 
+def test_markers_count_once_the_version_is_raised(standalone, at_version_5, baton):
+    """Only a marker tells of a label that is renamed and renamed back."""
+    labelled = "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, n {});".format
+    at_version_5.psql(labelled("e") + "CREATE PUBLICATION p FOR TABLE t")
+    standalone.psql(labelled("text"))
+    for node in range(3):  # A stream from one of them outlives the switchover.
+        host = make_conninfo(conninfo_of(at_version_5), host="127.0.0.1",
+                             port=at_version_5.port + node, target_session_attrs="any")
+        standalone.psql(f"CREATE SUBSCRIPTION s{node} CONNECTION '{host}' PUBLICATION p")
+    catch_up(standalone, at_version_5)
+    await_versions(at_version_5, "newest_version", 7)
+    raise_version(at_version_5, baton)
+    at_version_5.wait_until_all_serve()
+    for _ in range(2):
+        at_version_5.psql("SELECT pg_logical_emit_message(true, 'test', '')")
+        catch_up(standalone, at_version_5)
+    at_version_5.psql("""BEGIN; ALTER TYPE e RENAME VALUE 'a' TO 'b';
+                         ALTER TYPE e RENAME VALUE 'b' TO 'a'; COMMIT""")
+    doubted = f"{STATE} WHERE error_message LIKE '%have been renamed there%'"
+    wait_until(lambda: len(standalone.rows(doubted)) == 3, "each has had the marker")
+
+
 def test_lost_fingerprints_have_the_tables_compared(at_version_5, postgres):
     follow(at_version_5, postgres, PARTITIONED, AS_ROOT)
     at_version_5.psql(DISABLE)
@@ -391,3 +439,29 @@ def test_lost_fingerprints_have_the_tables_compared(at_version_5, postgres):
     postgres.psql("DROP TABLE low")
     at_version_5.psql(ENABLE)
     assert_stops(at_version_5, postgres, '"public.t" may differ')
+
+
+# What the publication has, and what is then done here and there.
+DAMAGE = {
+    "attached": ("TABLE t", PARTITION("next", 20, 30), LOAD + ATTACH),
+    "dropped there": ("TABLE t", "", "DROP TABLE low"),
+    "dropped here": (AS_ROOT, "DROP TABLE low", ""),
+    "rounded": (AS_ROOT, "ALTER TABLE t ALTER n TYPE numeric(9, 0)",
+                "ALTER TABLE t ALTER n TYPE numeric; INSERT INTO t VALUES (12, 1.5)"),
+    "converted": ("TABLE t WITH (publish = 'insert')", "",
+                  "ALTER TABLE t ALTER n TYPE int USING 7"),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_an_upgrade_finds_what_release_0_6_left_different(start_cluster, build, damage):
+    here, there = (start_cluster(replicas=0, program="baton-0.6.0") for _ in range(2))
+    tables, own_change, change = DAMAGE[damage]
+    follow(here, there, PARTITIONED, tables)
+    here.psql(own_change)
+    there.psql(change)
+    assert stop_of(here, there) is None and here.rows(ROWS) != there.rows(ROWS)
+    here.stop()
+    here.program = build / "baton"
+    here.start()
+    assert stop_of(here, there) or (False,) in here.rows(COMPARE)

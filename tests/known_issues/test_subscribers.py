@@ -1,4 +1,4 @@
-"""Subscribers that differ unnoticed, or stop for nothing."""
+"""Subscribers that stop for nothing."""
 
 import publishers
 import pytest
@@ -53,14 +53,16 @@ def batons(standalone, start_cluster):
 
 
 @known_issue("A subscription to Baton stops after an empty partition that only the subscriber has "
-             "is replaced")
+             "is replaced, if a row within its bounds comes before the table has been compared")
 def test_the_subscriber_may_replace_its_own_partition(batons):
     batons.both(ROOT)
     batons.there.psql(PARTITION)
     batons.here.psql("CREATE TABLE wide PARTITION OF t FOR VALUES FROM (0) TO (100)")
     batons.follow(AS_ROOT)
+    batons.here.psql(DISABLE)
     batons.here.psql("DROP TABLE wide; CREATE TABLE slim PARTITION OF t FOR VALUES FROM (0) TO (9)")
     batons.there.psql(ROW)
+    batons.here.psql(ENABLE)
     batons.should_follow()
 
 

@@ -26,10 +26,12 @@ class Migrations(Drawing):
         yield Step("ahead", sql)
         yield from self.writes(table)
 
-    def once_caught_up(self, table: Table, sql: str) -> Steps:
+    def once_caught_up(self, table: Table, sql: str, refreshes: bool = False) -> Steps:
         yield from self.writes(table)
         yield self.check
         yield Step("ahead", sql)
+        if refreshes:
+            yield from self.refresh()
         if self.is_from_postgres:
             yield self.check
         yield from self.fall_behind()
@@ -38,8 +40,6 @@ class Migrations(Drawing):
     def add_column(self) -> Steps:
         table, kind = self.root(), self.pick(*TYPES)
         filling = self.pick("", f" DEFAULT {self.value(kind)}")
-        if kind == "a.feeling" and not self.is_from_postgres:
-            filling = ""  # A known issue: test_a_constant_composite_default_flows.
         yield from self.here_first(
             table, f"ALTER TABLE {table.name} ADD c{10 + next(self.numbers)} {kind}{filling}")
 
@@ -79,8 +79,8 @@ class Migrations(Drawing):
         parent = self.table(lambda table: table.parts)
         name = self.pick(*parent.parts).name
         yield from self.once_caught_up(parent, self.pick(
-            f"DROP TABLE {name}", f"ALTER TABLE {parent.name} DETACH PARTITION {name}"))
-        yield from self.refresh()
+            f"DROP TABLE {name}", f"ALTER TABLE {parent.name} DETACH PARTITION {name}"),
+            refreshes=True)  # A detached partition may be published itself, with its rows.
 
     def tune(self) -> Steps:
         table = self.root()

@@ -105,6 +105,7 @@ class FollowingAttempt {
   }
 
   void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline, SourceWatch& sources) {
+    is_applying_ = true;
     session_.describe("applying changes");
     Applier applier(session_, progress_, starts_, sources, history_, hold_, &timeline);
     for (const auto& [oid, relation] : relations_) {
@@ -234,7 +235,7 @@ class FollowingAttempt {
   // The log gets each error once, and without its detail or inner context, which may show a row.
   std::optional<Duration> report(const SqlError& error) {
     env_.block.fail();
-    if (error.state == sqlstate::kObjectInUse && !is_streaming_ &&
+    if (error.state == sqlstate::kObjectInUse && !is_applying_ &&
         Clock::now() < env_.engine.subscribers->status_of(subscription_.oid).awaits_slot_until) {
       return kFirstRetryPause;
     }
@@ -300,6 +301,7 @@ class FollowingAttempt {
   Hold hold_;
   bool tries_later_host_ = false;
   bool is_streaming_ = false;
+  bool is_applying_ = false;
   stream::DescribedRelations relations_;
   std::string_view counter_ = "apply_error_count";
   Lsn failed_commit_{};

@@ -167,6 +167,24 @@ void ColumnSources::follow_own_types() {
   }
 }
 
+// What cannot be stored would be found again after each comparison.
+void ColumnSources::follow_own_names() {
+  if (!stream::can_store_standing(session_.env().transaction)) {
+    return;
+  }
+  const auto before = std::exchange(kept().usurpers, {});
+  for (const catalog::ColumnPosition position : table_.live_columns()) {
+    const std::string& name = table_.columns[position].name;
+    if (!source_.feeds_another(table_, name)) {
+      continue;
+    }
+    kept().usurpers[position] = name;
+    if (!before.contains(position) || before.at(position) != name) {
+      kept().unprove(fmt::format(R"(another column has taken the name "{}" here)", name));
+    }
+  }
+}
+
 void ColumnSources::match_new_columns(bool goes_by_number) {
   std::erase_if(kept().added_columns, [&](const auto& added) {
     const auto position = table_.find_column(added.first);

@@ -33,6 +33,8 @@ class ColumnSources {
   // Call when the table may have changed here. A conversion that depends on the session, as on its
   // time zone, makes it unproven.
   void follow_own_types();
+  // The same for a column that has taken the name under which another was fed.
+  void follow_own_names();
   // Gives new columns here their namesakes in the fingerprint, which the stream has reached.
   void match_new_columns(bool goes_by_number);
   // For a PostgreSQL table whose columns have changed, once the stream has passed that.

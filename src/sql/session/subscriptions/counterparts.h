@@ -50,7 +50,7 @@ void note_emptied(Fingerprint& fingerprint, const catalog::Catalog& catalog,
                   std::span<const Oid> tables);
 // The reason to compare a table that one of our partitions has left.
 std::string left_here(const Fingerprint::Partition& known);
-// Whether it is one of those two reasons.
+// Whether the reason is a change on this side, which the publisher may be about to make too.
 inline bool is_own_change(std::string_view reason) { return reason.ends_with(" here"); }
 
 // 55000, if one of those is still to be done here.

@@ -111,6 +111,8 @@ struct Fingerprint {
   // These are stored from cluster version 7.
   bool was_partition_there = false;
   std::map<Oid, TreeId> own_trees;  // Of the table and its partitions, when they were last seen.
+  // Our columns that have the name under which another was fed.
+  std::map<catalog::ColumnPosition, std::string> usurpers;
 };
 using Fingerprints = std::map<Oid, Fingerprint>;
 

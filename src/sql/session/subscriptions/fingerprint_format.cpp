@@ -131,6 +131,7 @@ std::string encode_fingerprint(Fingerprint fingerprint, bool has_later_fields) {
   if (has_later_fields) {
     put_field(out, all.fingerprint.was_partition_there);
     put_field(out, all.fingerprint.own_trees);
+    put_field(out, all.fingerprint.usurpers);
   }
   return bytes;
 }
@@ -152,6 +153,7 @@ Fingerprint decode_fingerprint(std::string_view bytes) {
   if (!in.done()) {
     take_field(in, all.fingerprint.was_partition_there);
     take_field(in, all.fingerprint.own_trees);
+    take_field(in, all.fingerprint.usurpers);
   }
   if (window.end == kPassedWindow) {
     window.end = {};

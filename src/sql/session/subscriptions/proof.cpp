@@ -204,8 +204,14 @@ void prove_once(Engine& engine, Oid oid) {
     if (error.ends_session) {
       throw;
     }
-    spdlog::warn("subscription \"{}\" has yet to compare its tables: {}",
-                 absl::Utf8SafeCEscape(subscription->name), absl::Utf8SafeCEscape(error.message));
+    bool is_new = false;
+    engine.subscribers->update(oid, [&](Status& status) {
+      is_new = std::exchange(status.proof_failure, error.message) != error.message;
+    });
+    if (is_new) {
+      spdlog::warn("subscription \"{}\" has yet to compare its tables: {}",
+                   absl::Utf8SafeCEscape(subscription->name), absl::Utf8SafeCEscape(error.message));
+    }
     runtime::sleep_for(kPauseAfterFailedProof, runtime::Interruptible::kYes);
   }
 }

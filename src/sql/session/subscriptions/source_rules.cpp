@@ -501,6 +501,19 @@ void judge_window(Fingerprint& fingerprint) {
   }
 }
 
+void judge_sent_columns(Fingerprint& fingerprint, const stream::input::Relation& remote) {
+  const TableLook::Columns& before = fingerprint.window.columns_before;
+  for (const auto& [number, column] : fingerprint.look.columns) {
+    const auto was = before.find(number);
+    if (was != before.end() && was->second.name == column.name && was->second.is_listed &&
+        column.is_listed && !was->second.is_generated &&
+        std::ranges::count(remote.columns, column.name, &stream::input::Relation::Column::name) ==
+            0) {
+      fingerprint.unprove(fmt::format(R"(a change has come without column "{}")", column.name));
+    }
+  }
+}
+
 NumberedColumns number_columns(const Fingerprint& fingerprint,
                                const stream::input::Relation& remote, stream::Xid transaction) {
   Numbers now = numbers_among(fingerprint.look.columns, remote);

@@ -39,6 +39,9 @@ bool take_first_change(Fingerprint& fingerprint, Oid partition, stream::Xid tran
 // Call when the stream has reached the window's end.
 void judge_window(Fingerprint& fingerprint);
 
+// For a PostgreSQL relation. Columns may have had each other's names between two looks.
+void judge_sent_columns(Fingerprint& fingerprint, const stream::input::Relation& remote);
+
 struct NumberedColumns {
   // A name is left out if it was given and taken again between two looks.
   std::map<std::string, std::uint16_t> numbers;

@@ -136,6 +136,7 @@ void SourceWatch::follow_catalog(const catalog::CatalogPtr& catalog) {
   update_each(is_any, [&](Origin& origin, const catalog::Table& table) {
     note_own_side(*origin.fingerprint, *catalog_, table);
     columns_of(origin, table).follow_own_types();
+    columns_of(origin, table).follow_own_names();
     if (!origin.fingerprint->is_pending()) {
       columns_of(origin, table).match_new_columns(goes_by_number_);
     }
@@ -378,6 +379,7 @@ bool SourceWatch::admit(const catalog::CatalogPtr& catalog, const catalog::Table
     }
     NumberedColumns numbered;
     if (goes_by_number_ && origin.fingerprint && transaction_.commit >= origin.fingerprint->since) {
+      judge_sent_columns(*origin.fingerprint, remote);
       numbered = number_columns(*origin.fingerprint, remote, transaction_.id);
     }
     is_settled = numbered.holds_for_all;

@@ -40,6 +40,7 @@ struct Status {
   std::set<Oid> being_proved;
   // For a table that its comparison has stopped, what both sides were like then.
   std::map<Oid, std::string> compared_as;
+  std::string proof_failure;  // The last that was logged.
   // On the last primary, until this one has got further. Nothing before the first attempt.
   std::optional<bool> was_stopped;
   bool has_met_doubts = false;        // Since it last had none.
