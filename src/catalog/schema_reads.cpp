@@ -36,6 +36,15 @@ bool has_same_row_type(const Table& one, const Table& other) {
          std::ranges::equal(one.live_columns(), other.live_columns(), is_same);
 }
 
+// Each with its schema, since a move to another changes what a name finds.
+std::vector<Oid> overloads_in(const Catalog& catalog, const std::string& name) {
+  std::vector<Oid> oids;
+  for (const Routine* routine : catalog.routines_named(name)) {
+    oids.insert(oids.end(), {routine->oid, routine->schema});
+  }
+  return oids;
+}
+
 SqlError catalog_has_changed() {
   return txn::concurrent_change("schema change")
       .with_hint("The transaction might succeed if retried.");
@@ -48,8 +57,14 @@ void SchemaReads::clear() {
     kinds_ = 0;
     relations_.clear();
     unlocked_.clear();
+    overloads_.clear();
     passed_ = {};
   }
+}
+
+void SchemaReads::note_overloads(const std::string& name, const Catalog& committed) {
+  note(kUnlocked);
+  overloads_.try_emplace(name, overloads_in(committed, name));
 }
 
 // A partition is read through its table, and a name may now find a relation in another schema.
@@ -108,7 +123,11 @@ void SchemaReads::require_same(const Catalog* seen, const Catalog& newest, Lsn n
     const Table* now = newest.find_table(read.first);
     return now == nullptr || now->revision != read.second;
   };
-  if (has(kAllOfNewest) || std::ranges::any_of(unlocked_, is_outdated)) {
+  const auto has_other_overloads = [&](const auto& read) {
+    return overloads_in(newest, read.first) != read.second;
+  };
+  if (has(kAllOfNewest) || std::ranges::any_of(unlocked_, is_outdated) ||
+      std::ranges::any_of(overloads_, has_other_overloads)) {
     throw catalog_has_changed();
   }
   if (seen == nullptr || kinds_ == kUnlocked || checked == passed_) {

@@ -34,6 +34,8 @@ class SchemaReads {
     note(kUnlocked);
     unlocked_.try_emplace(relation, revision);
   }
+  // It has chosen among the routines of that name, which in `committed` are these.
+  void note_overloads(const std::string& name, const Catalog& committed);
   // It has run a user's routine, whose declarations may take their types from any table.
   void note_routine() { note(kPlan | kRoutine); }
   // It may have learnt of any object in its snapshot, or that there is none with some name.
@@ -62,6 +64,7 @@ class SchemaReads {
   std::atomic<unsigned> kinds_ = 0;
   absl::flat_hash_set<Oid> relations_;
   absl::flat_hash_map<Oid, std::uint64_t> unlocked_;  // With the revision that was read.
+  absl::flat_hash_map<std::string, std::vector<Oid>> overloads_;
   // What require_same() last passed. The reads only grow, so their numbers stand for them.
   std::tuple<Lsn, unsigned, std::size_t, std::size_t> passed_;
 };

@@ -4,6 +4,7 @@
 
 #include "catalog/change_format.h"
 #include "catalog/change_notes.h"
+#include "catalog/lookups.h"
 #include "catalog/named_objects.h"
 #include "catalog/newer_shape.h"
 #include "catalog/partitions.h"
@@ -58,6 +59,29 @@ Lsn Session::check_schema_reads() {
     schema_reads_.require_same(seen.get(), *manager_.committed(newest), newest.schema_version());
   }
   return newest.schema_version();
+}
+
+// Each relation that the transaction has made is locked too.
+void Session::depend_on(const Lookups& lookups) {
+  if (!is_serializable_ || (lookups.relations.empty() && lookups.routine_names.empty())) {
+    return;
+  }
+  auto unlocked = lookups.relations;
+  for (const txn::Participant::Table& held : transaction_.table_locks()) {
+    if (std::in_range<Oid>(held.table) &&
+        (held.mode == txn::TableLock::kWrite || txn::bars_writers(held.mode))) {
+      unlocked.erase(static_cast<Oid>(held.table));
+    }
+  }
+  const CatalogPtr committed = manager_.committed(transaction_.newest_committed_view());
+  for (const auto& [oid, revision] : unlocked) {
+    if (committed->find_table(oid) != nullptr) {
+      schema_reads_.note_unlocked(oid, revision);
+    }
+  }
+  for (const std::string& name : lookups.routine_names) {
+    schema_reads_.note_overloads(name, *committed);
+  }
 }
 
 // The written rows are locked, so the newest view differs in them only by having all of our writes.

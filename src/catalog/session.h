@@ -30,6 +30,7 @@
 namespace baton::catalog {
 
 class TriggerHost;
+struct Lookups;
 
 class Session {
  public:
@@ -70,6 +71,9 @@ class Session {
   // for any other.
   SchemaReads* schema_reads() { return is_serializable_ ? &schema_reads_ : nullptr; }
   void set_serializable(bool is_serializable) { is_serializable_ = is_serializable; }
+  // Call as a schema change ends. Such a transaction comes to depend on what it has not locked.
+  void depend_on(const Lookups& lookups);
+  Lsn newest_catalogs_version() const { return newest_version_; }  // As of the last call for that.
   // Needed only once a table has a trigger.
   void set_triggers(TriggerHost& host) { triggers_ = &host; }
   bool has_triggers() const { return triggers_ != nullptr; }

@@ -131,6 +131,10 @@ class Transaction {
       check_one_state(shown);
     }
   }
+  // A schema change has read the catalog of that version, which was the newest. With no lock, or
+  // once a rollback has freed its locks, it is ahead if it has also read any other.
+  void note_newest_schema(Lsn version);
+  void note_unlocked_schema(Lsn version);
   // Whether its commit will tell listeners or change streams of anything.
   bool tells_others() const { return changes_.is_used() || notified_from_ != Lsn{}; }
   // Just before the commit of one that has a snapshot, but has recorded no reads. It then fails if

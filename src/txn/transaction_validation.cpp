@@ -110,6 +110,18 @@ void Transaction::fix_snapshot() {
   is_snapshot_fixed_ = true;
 }
 
+void Transaction::note_newest_schema(Lsn version) {
+  if (validator_ != nullptr) {
+    validator_->note_schema(version, ReadUse::kUnderLock);
+  }
+}
+
+void Transaction::note_unlocked_schema(Lsn version) {
+  if (validator_ != nullptr) {
+    validator_->note_schema(version, ReadUse::kResult);
+  }
+}
+
 void Transaction::note_skipped(TreeId tree, std::string_view key) {
   if (validator_ != nullptr && holds_rows(tree)) {
     validator_->note_skipped(tree, key);

@@ -38,6 +38,10 @@ void Validator::note(const KeySpan& span, ReadUse use) {
            use == ReadUse::kSkipping ? ReadSet::Erases::kAreHarmless : ReadSet::Erases::kConflict);
 }
 
+void Validator::note_schema(Lsn version, ReadUse use) {
+  (use == ReadUse::kUnderLock ? schemas_under_locks_ : schemas_).add({version, version});
+}
+
 bool Validator::replace_read(TreeId tree, std::string_view key) {
   if (!statement_.has_only_once(tree, key)) {
     return false;
@@ -49,6 +53,7 @@ bool Validator::replace_read(TreeId tree, std::string_view key) {
 }
 
 void Validator::note_locks_lost(WriteSet& written) {
+  schemas_.add(schemas_under_locks_);
   lost_.take(under_locks_);
   written.take_news([this](const KeySpan& span) { lost_.add(span); });
   if (!lost_.empty()) {
@@ -101,6 +106,7 @@ void Validator::start() {
 void Validator::start_at(const Snapshot& imported) {
   core_.order.watch_from(watch_, imported.position);
   schema_version_ = std::min(schema_version_, imported.schema_version);
+  note_schema(imported.schema_version, ReadUse::kResult);
 }
 
 bool Validator::move_to_end(Snapshot& appended, std::optional<Lsn> schema_version) {
@@ -117,6 +123,7 @@ bool Validator::move_to_end(Snapshot& appended, std::optional<Lsn> schema_versio
       return false;
     }
   }
+  note_schema(appended.schema_version, ReadUse::kResult);
   is_ahead_ = false;
   lost_at_.reset();
   return true;
@@ -167,6 +174,7 @@ void Validator::end() {
   watch_.end();
   is_ahead_ = reads_everything_ = false;
   lost_at_.reset();
+  schemas_ = schemas_under_locks_ = {};
   lost_.clear();
   earlier_.clear();
   statement_.clear();

@@ -8,6 +8,7 @@
 // Several tasks may call note() at once, while the transaction does nothing else.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "base/spin_lock.h"
@@ -36,6 +37,8 @@ class Validator {
   // It has locked a newer version of the key than its snapshot has. Returns whether that may take
   // the place of the statement's one read of it.
   bool replace_read(TreeId tree, std::string_view key);
+  // It has read the catalog of that version.
+  void note_schema(Lsn version, ReadUse use);
   // It has read what it did not record, so any key conflicts.
   void note_everything() { reads_everything_ = true; }
   // It has rolled back to a savepoint, and so lost the locks on what it wrote or checked.
@@ -45,7 +48,7 @@ class Validator {
     if (lost_at_) [[unlikely]] {
       judge_lost_reads();
     }
-    return is_ahead_;
+    return is_ahead_ || schemas_.are_several();
   }
 
   // The client may know of all that has been read so far.
@@ -76,6 +79,17 @@ class Validator {
  private:
   using Found = RecentWrites::Watch::Found;
 
+  struct Versions {
+    void add(const Versions& more) {
+      least = std::min(least, more.least);
+      greatest = std::max(greatest, more.greatest);
+    }
+    bool are_several() const { return least < greatest; }
+
+    Lsn least{UINT64_MAX};
+    Lsn greatest{};
+  };
+
   bool has_reads() const {
     return !earlier_.empty() || !statement_.empty() || !lost_.empty() || reads_everything_;
   }
@@ -88,6 +102,8 @@ class Validator {
   const std::function<Lsn()>& check_schema_;
   RecentWrites::Watch watch_;
   Lsn schema_version_{};  // Its reads of the catalog hold up to this.
+  Versions schemas_;      // Of the catalogs that it has read, its snapshot's included.
+  Versions schemas_under_locks_;
   bool is_ahead_ = false;
   bool reads_everything_ = false;
   std::optional<Lsn> lost_at_;  // No later commit is among what `lost_` has read. None once judged.

@@ -123,6 +123,7 @@ DELETE = "DELETE FROM jobs WHERE id = {}"
 # The table, the rows that a worker looks for, and how it ends its job.
 QUEUES = {
     "a filter": (f"{JOBS}; CREATE INDEX ON jobs (due) WHERE state = 'new'", NEXT, FINISH),
+    "a long filter": (JOBS, "state = 'new' AND due + 0 > 5000 ORDER BY id", FINISH),
     "INCLUDE": (f"{JOBS}; CREATE INDEX ON jobs (due) INCLUDE (state)", NEXT, FINISH),
     "GIN": (f"{JOBS}; CREATE INDEX ON jobs USING gin (tags)", "tags @> '{1}'", DELETE),
     "wide values": (f"{JOBS}; CREATE INDEX ON jobs (due); ALTER TABLE jobs ALTER body SET STORAGE "

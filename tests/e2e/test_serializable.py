@@ -135,6 +135,19 @@ READS = {
     "a parameter's column": ("CREATE OR REPLACE FUNCTION f(heap.n%TYPE) RETURNS int LANGUAGE sql "
                              "AS 'SELECT 1'", "ALTER TABLE heap ALTER n TYPE bigint",
                              "ALTER TABLE child ADD c int"),
+    "a block's declarations": ("DO 'DECLARE r heap; BEGIN END'", "ALTER TABLE heap ADD c int",
+                               "CREATE INDEX ON heap (n)"),
+    "a copy with no data": ("CREATE TABLE copy AS TABLE heap WITH NO DATA; DROP TABLE copy",
+                            "ALTER TABLE heap ADD c int", "ALTER TABLE child ADD c int"),
+    "a granted column": ("GRANT SELECT (n) ON heap TO PUBLIC", "ALTER TABLE heap RENAME n TO m",
+                         "ALTER TABLE child ADD c int"),
+    "a granted function": ("GRANT EXECUTE ON FUNCTION n_of TO PUBLIC",
+                           "ALTER FUNCTION n_of RENAME TO other", "ALTER TABLE child ADD c int"),
+    "a checked body": ("CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql AS 'TABLE heap';"
+                       "GRANT ALL ON FUNCTION f TO PUBLIC", "DROP TABLE heap", "DROP TABLE child"),
+    "a default's function": ("ALTER TABLE heap ALTER n SET DEFAULT n_of(1::int2)",
+                             "CREATE FUNCTION n_of(int2) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+                             "CREATE FUNCTION other() RETURNS int LANGUAGE sql AS 'SELECT 1'"),
     "a failed schema change": (caught("CREATE TABLE public.heap ()"), "DROP TABLE heap", bump(2)),
     "a skipped schema change": ("DROP TABLE IF EXISTS other", "CREATE TABLE other ()", bump(2)),
 }

@@ -122,3 +122,14 @@ def test_a_read_only_transaction_that_tells_others_is_checked(sessions, tell):
     assert not commits("TABLE prices", "UPDATE prices SET batch = 3")
     assert commits("TABLE prices", "UPDATE loaded SET batch = 4")
     assert not commits("TABLE prices", "UPDATE prices SET batch = 5")
+
+
+@pytest.mark.parametrize("look", [
+    "SAVEPOINT s; ALTER TABLE prices ADD note text; ROLLBACK TO s",
+    "CREATE TABLE IF NOT EXISTS prices ()"])
+def test_a_schema_change_that_leaves_nothing_has_read_the_catalog(sessions, look):
+    reader, other = sessions
+    reader.execute(f"{BEGIN}; {look}")
+    other.execute("ALTER TABLE prices RENAME TO old")
+    with pytest.raises(SerializationFailure):
+        reader.execute("TABLE old")

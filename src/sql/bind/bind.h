@@ -15,6 +15,10 @@
 #include "sql/bound/statement.h"
 #include "types/context.h"
 
+namespace baton::catalog {
+struct Lookups;
+}
+
 namespace baton::sql {
 
 class Variables;
@@ -32,6 +36,7 @@ struct BindContext {
   bool is_of_restore = false;  // So it may be a definition that only an earlier release took.
   // For a new definition, which every release that can run at this version must be able to bind.
   std::optional<ClusterVersion> stored_at;
+  catalog::Lookups* lookups = nullptr;  // Is told of the relations and the functions that it names.
 };
 
 // For a statement that cannot have parameters, as in the simple protocol.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/lookups.h"
 #include "runtime/task.h"
 #include "sql/bind/routine_call.h"
 #include "sql/bind/routine_names.h"
@@ -32,6 +33,7 @@ Binder::Binder(const BindContext& bind_context)
       keeps_unknown_names(bind_context.keeps_unknown_names),
       is_of_restore(bind_context.is_of_restore),
       stored_at(bind_context.stored_at),
+      lookups(bind_context.lookups),
       inlining{.search_path = bind_context.search_path},
       author_(bind_context.author) {
   session.arena = &statement.arena;
@@ -102,6 +104,9 @@ ExprPtr Binder::text_constant(std::string_view text, TypeId type) {
 }
 
 std::size_t Binder::need(const catalog::Table& table, catalog::Privileges privilege) {
+  if (lookups != nullptr) {
+    lookups->note(table);
+  }
   constexpr std::size_t kTypicalNeeds = 2;
   statement.needs.reserve(kTypicalNeeds);
   statement.needs.push_back({.table = &table, .privilege = privilege, .through_view = inside_view});
@@ -128,6 +133,9 @@ void Binder::note_type(TypeId id) {
   if (const catalog::Oid object = types::object_of(id);
       object != catalog::kNoOid && std::ranges::count(statement.named_types, object) == 0) {
     statement.named_types.push_back(object);
+    if (const catalog::Table* table = catalog.find_table(object); table && lookups != nullptr) {
+      lookups->note(*table);
+    }
   }
 }
 

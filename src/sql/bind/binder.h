@@ -147,6 +147,7 @@ class Binder {
   const bool keeps_unknown_names;
   const bool is_of_restore;
   const std::optional<ClusterVersion> stored_at;
+  catalog::Lookups* const lookups;
   Inlining inlining;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.

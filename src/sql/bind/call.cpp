@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/lookups.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/containers.h"
 #include "sql/bind/enum_names.h"
@@ -324,6 +325,9 @@ void require_in_every_release(const Binder& binder, const types::Function& funct
 
 ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) try {
   const std::string& name = call.name.name;
+  if (scope.binder.lookups != nullptr) {
+    scope.binder.lookups->routine_names.insert(name);
+  }
   if (!call.is_procedure && names_users_aggregate(scope.binder, call.name)) {
     return call.over ? bind_window_call(scope, call) : bind_group_aggregate(scope, call);
   }

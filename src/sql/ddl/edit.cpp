@@ -27,18 +27,15 @@ class ListMark {
   std::size_t size_;
 };
 
-// By a lock that keeps others from changing it. So is each relation that the transaction has made.
-bool is_locked(txn::Transaction& transaction, Oid relation) {
-  return std::ranges::any_of(transaction.table_locks(), [&](const auto& held) {
-    return held.table == relation &&
-           (held.mode == txn::TableLock::kWrite || txn::bars_writers(held.mode));
-  });
-}
-
 }  // namespace
 
 Edit::Edit(const Context& context, Of of) : context_(context), of_(of) {}
-Edit::~Edit() = default;
+
+Edit::~Edit() {
+  if (!is_by_snapshot()) {
+    transaction().note_newest_schema(context_.session.newest_catalogs_version());
+  }
+}
 
 BindContext Edit::binding(const catalog::Catalog& catalog) const {
   const catalog::Catalog& newest = **rights_used_.insert(context_.session.newest_catalog()).first;
@@ -49,7 +46,8 @@ BindContext Edit::binding(const catalog::Catalog& catalog) const {
           context_.is_restoring ? nullptr : &authority(newest),
           context_.keeps_unknown_names,
           context_.is_of_restore || context_.keeps_unknown_names,
-          context_.session.transaction().store().log().version()};
+          context_.session.transaction().store().log().version(),
+          context_.session.schema_reads() != nullptr ? &lookups_ : nullptr};
 }
 
 const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {
@@ -61,21 +59,18 @@ const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const
 const Table& Edit::resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name) {
   const Table& table = catalog.resolve_table(name.schema, name.name, context_.facts.search_path());
   authority(catalog).require(*catalog.find_schema(table.schema), catalog::kUsage);
-  resolved_.push_back({name, table.oid, table.revision});
+  resolved_.emplace_back(name, table.oid);
+  lookups_.note(table);
   return table;
 }
 
 void Edit::confirm_names() {
-  for (const auto& [name, oid, revision] : std::exchange(resolved_, {})) {
+  for (const auto& [name, oid] : std::exchange(resolved_, {})) {
     const CatalogPtr newest = catalog();
     const catalog::Relation now =
         newest->find_relation(name.schema, name.name, context_.facts.search_path());
     if (!now || now.oid() != oid) {
       throw Outdated(name.name);
-    }
-    catalog::SchemaReads* reads = context_.session.schema_reads();
-    if (reads != nullptr && !catalog::is_temporary(oid) && !is_locked(transaction(), oid)) {
-      reads->note_unlocked(oid, revision);
     }
   }
 }

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/lookups.h"
 #include "sql/bind/definition.h"
 #include "sql/ddl/courteous_locker.h"
 #include "sql/ddl/ddl.h"
@@ -74,10 +75,11 @@ class Edit {
   // As Catalog::resolve_table, if the current role may look into the schema. Takes no lock.
   const Table& resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name);
   // Throws Outdated if a name that it resolved has passed to another relation, as during a wait.
-  // A serializable transaction comes to depend on those relations that it has not locked.
   void confirm_names();
   // Call if the outcome rests on which objects there are, and no lock keeps that so.
   void depend_on_all() const;
+  // The same for which routines have that name. What binding() is used for needs no call.
+  void depend_on_routines(const std::string& name) const { lookups_.routine_names.insert(name); }
   // Throws 42501.
   void require(Demand demand, catalog::Relation relation, const catalog::Catalog& catalog) const;
   void require_create_in(Oid schema) const;
@@ -146,7 +148,8 @@ class Edit {
   void will_change_meaning(const catalog::Routine& routine);
   void will_change_meaning(const Table& relation);
   void will_rename_field(const Table& relation);  // A body may take that from a row by name.
-  // Call as the statement ends. It rebuilds what was computed with the old meanings.
+  // Call as the statement ends. It rebuilds what was computed with the old meanings. A serializable
+  // transaction comes to depend on all that was looked up and not locked.
   void finish();
   void note_saved(Oid oid) const {
     if (context_.saved != nullptr) {
@@ -189,12 +192,8 @@ class Edit {
   CourteousLocker* locker_ = nullptr;  // Of the innermost step.
   std::unique_ptr<ChangedMeanings> meanings_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
-  struct Resolved {
-    ast::QualifiedName name;
-    Oid oid;
-    std::uint64_t revision;
-  };
-  std::vector<Resolved> resolved_;
+  std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;
+  mutable catalog::Lookups lookups_;
   mutable absl::flat_hash_set<CatalogPtr> rights_used_;  // What authority() has pointed into.
 };
 

@@ -92,6 +92,7 @@ void Edit::finish() {
   if (const std::unique_ptr<ChangedMeanings> changed = std::move(meanings_)) {
     changed->follow();
   }
+  context_.session.depend_on(lookups_);
 }
 
 void Edit::save(const catalog::Schema& schema) {

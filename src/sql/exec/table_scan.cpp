@@ -103,7 +103,7 @@ class TableScan final : public Operator {
   txn::TreeView tree() const { return state_.view().of(step_.tree()).for_use(use_); }
 
   Batch produce(std::size_t wanted) override {
-    for (;; arena_.reset()) {
+    for (std::size_t turned_away = 0;; arena_.reset()) {
       const Entries entries = is_lookup_ ? look_up(wanted) : scan(wanted);
       if (way_ == Way::kChunks) {
         if (const Batch batch = chunks_->next(wanted, arena_)) {
@@ -118,10 +118,13 @@ class TableScan final : public Operator {
       if (const Batch batch = entries.empty() ? from_columns(wanted) : from_rows(entries)) {
         return batch;
       }
-      // The more rows the filter turns away, the more are read at once. But a queue's worker would
-      // then conflict with those who take the next jobs.
-      if (arena_.reserved_bytes() <= kBatchBytes && !serves_a_worker()) {
-        wanted = std::min(2 * wanted, kBatchRows);
+      // The more rows the filter turns away, the more are read at once. But a queue's worker may
+      // conflict over what it reads ahead, so it keeps that to a small share.
+      constexpr std::size_t kRowsForOneAhead = 16;
+      turned_away += wanted;
+      if (arena_.reserved_bytes() <= kBatchBytes) {
+        const std::size_t more = serves_a_worker() ? turned_away / kRowsForOneAhead : 2 * wanted;
+        wanted = std::min(std::max(wanted, more), kBatchRows);
       }
     }
   }

@@ -285,6 +285,7 @@ void run(Edit& edit, const ast::Grant& statement) {
   for (const ast::RoutineName& name : statement.routines) {
     const catalog::SearchPath path = edit.context().facts.search_path();
     require_may_name(edit.authority(*newest), name.name.schema, *newest);
+    edit.depend_on_routines(name.name.name);
     const catalog::Routine* routine = find_routine(name, *newest, path);
     if (routine == nullptr) {
       throw no_such_routine(name, *newest, path);

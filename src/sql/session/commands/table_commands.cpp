@@ -173,26 +173,28 @@ ddl::SessionMark mark_session(Environment& env) {
 }  // namespace
 
 ddl::Context ddl_context(Environment& env) {
-  ddl::Context context{env.catalogs,
-                       env,
-                       env.functions,
-                       env.engine.workspace,
-                       [&env](const SqlError& message) {
-                         // IF EXISTS and IF NOT EXISTS keep no lock on what they pass over.
-                         if (catalog::SchemaReads* reads = env.catalogs.schema_reads()) {
-                           reads->note_all_of_newest();
-                         }
-                         env.notice(message);
-                       },
-                       [&env](const SqlError& message) { env.warn(message); },
-                       [&env](const plan::Plan& plan) { env.authorize(plan); },
-                       [&env] { env.block.commit_if_implicit(); },
-                       [&env](const catalog::CatalogPtr& catalog, const txn::View& view,
-                              const std::function<void()>& run) {
-                         const absl::Cleanup back = [&] { env.use_newest_catalog(); };
-                         const StatementFrame::Running running(env.frame(), catalog, view);
-                         run();
-                       }};
+  ddl::Context context{
+      env.catalogs,
+      env,
+      env.functions,
+      env.engine.workspace,
+      [&env](const SqlError& message) {
+        // IF EXISTS and IF NOT EXISTS keep no lock on what they pass over.
+        if (catalog::SchemaReads* reads = env.catalogs.schema_reads()) {
+          reads->note_all_of_newest();
+          env.transaction.note_unlocked_schema(env.catalogs.newest_catalogs_version());
+        }
+        env.notice(message);
+      },
+      [&env](const SqlError& message) { env.warn(message); },
+      [&env](const plan::Plan& plan) { env.authorize(plan); },
+      [&env] { env.block.commit_if_implicit(); },
+      [&env](const catalog::CatalogPtr& catalog, const txn::View& view,
+             const std::function<void()>& run) {
+        const absl::Cleanup back = [&] { env.use_newest_catalog(); };
+        const StatementFrame::Running running(env.frame(), catalog, view);
+        run();
+      }};
   context.require_unused = [&env](const catalog::Table& table) {
     if (is_being_written(env, table)) {
       throw SqlError(

@@ -70,6 +70,9 @@ Activation::Activation(Environment& session, const catalog::Routine& routine, co
       env.await_fresh_start();  // An expression may take no view, and still call a function.
     }
   }
+  if (catalog::SchemaReads* reads = env.catalogs.schema_reads()) [[unlikely]] {
+    reads->note_routine();  // A DO block is not looked up.
+  }
   const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
   compiled = routine.oid == catalog::kNoOid
                  ? compile(env, catalog::CatalogPtr(catalog), routine, usage, nullptr)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/smart_ptr/make_local_shared.hpp>
 
+#include "catalog/lookups.h"
 #include "runtime/heap_growth.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/routine_names.h"
@@ -297,8 +298,11 @@ catalog::Oid origin_of(const Columns& columns) {
 ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql) {
   BodyVariables variables(around, sql.names);
   const catalog::CatalogPtr catalog = around.env.frame().catalog(around.env.catalogs);
-  const bound::Statement bound = bind_query(**statement_of(sql).as<ast::QueryPtr>(),
-                                            context_for(around.env, *catalog, variables));
+  catalog::Lookups lookups;
+  BindContext context = context_for(around.env, *catalog, variables);
+  context.lookups = &lookups;
+  const bound::Statement bound = bind_query(**statement_of(sql).as<ast::QueryPtr>(), context);
+  around.env.catalogs.depend_on(lookups);
   return bound.returns_rows ? shape_of(bound.output) : nullptr;
 }
 
