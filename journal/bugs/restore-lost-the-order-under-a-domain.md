@@ -6,6 +6,6 @@
 
 **Cause.** The dump repeated the server's test for a `uuid` key, less exactly.
 
-**Fix.** It asks only whether the key has a tree of its own.
+**Fix.** It asks whether a key of one column has a tree of its own. A `pg_lsn` key is left out, since an upgrade gives it one for another reason, as `tests/formats/test_upgrade.py` showed.
 
 **Test.** `tests/e2e/test_dump_choices.py`.

@@ -240,13 +240,16 @@ class SchemaReader {
                                            quote_literal(row[1].substr(equals + 1)));
       }
     }
-    // A table may have that order with no option. Only then has its key a tree of its own.
+    // A table may have that order with no option. Its key then has a tree of its own. So has one of
+    // log positions that an upgrade has put in another order, but that may hold the rows again.
     if (server_of(connection_) == Server::kBaton) {
       for (const Row& row : connection_.query(R"(
           SELECT indrelid FROM pg_catalog.pg_index
+          JOIN pg_catalog.pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
           JOIN pg_catalog.pg_class i ON i.oid = indexrelid
           JOIN pg_catalog.pg_class t ON t.oid = indrelid
-          WHERE indisprimary AND indimmediate AND indisvalid
+          WHERE indisprimary AND indimmediate AND indisvalid AND indnkeyatts = 1
+            AND atttypid <> 'pg_catalog.pg_lsn'::pg_catalog.regtype
             AND i.relfilenode NOT IN (0, t.relfilenode))")) {
         row_orders_.try_emplace(to_oid(row[0]), quote_literal("insertion"));
       }
