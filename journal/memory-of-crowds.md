@@ -42,3 +42,6 @@ Only the last was built.
 
 A waiter holds its message twice, in the connection's buffer and as the statement's text. That is up to 48 kB for each session, which the limit does not bound.
 The work of a batch that waited is parsed twice. No node was run under a kernel's cap on memory.
+
+A node of 48 MB takes 89 MB under random inserts, where 76 are allowed. About a dozen threads each keep 2 to 4 MB in the allocator. With one merger in place of four it took 81 MB.
+That was left out, since it was not enough and slows every small node's writes.
