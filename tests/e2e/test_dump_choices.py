@@ -103,3 +103,19 @@ def test_a_restore_keeps_the_order_that_a_table_took_by_itself(standalone, start
     target.run(target.program, "restore", "-f", tmp_path / "dump")
     assert target.rows("""SELECT relname FROM pg_class WHERE reloptions = '{row_order=insertion}'
                           ORDER BY 1""") == [("of_domain",), ("retyped",)]
+
+
+def test_a_sequence_that_was_set_back_is_past_an_old_snapshots_rows(standalone, start_cluster,
+                                                                    tmp_path):
+    standalone.psql("""CREATE TABLE up (id serial PRIMARY KEY);
+        CREATE TABLE fresh (id serial UNIQUE);
+        CREATE TABLE down (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -1) UNIQUE);
+        INSERT INTO up SELECT FROM generate_series(1, 500);
+        INSERT INTO down SELECT FROM generate_series(1, 500);
+        SELECT baton_keep_snapshot('full', '1 hour'); DELETE FROM up; DELETE FROM down;
+        SELECT setval('up_id_seq', 1, false), setval('down_id_seq', -1)""")
+    standalone.run(standalone.program, "dump", "--snapshot=full", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    target.run(target.program, "restore", "-f", tmp_path / "dump")
+    assert [target.rows(f"INSERT INTO {table} DEFAULT VALUES RETURNING id")
+            for table in ("up", "down", "fresh")] == [[(501,)], [(-501,)], [(1,)]]

@@ -12,6 +12,7 @@
 #include "cli/dump/policies.h"
 #include "cli/dump/privileges.h"
 #include "cli/dump/routines.h"
+#include "cli/dump/sequence_state.h"
 #include "cli/dump/session.h"
 #include "cli/dump/step_names.h"
 #include "cli/old_releases/waiting_values.h"
@@ -107,8 +108,11 @@ TableToDump describe_rows(Oid oid, const Table& table, bool with_generated) {
 class SchemaReader {
  public:
   SchemaReader(Connection& connection, const Selection& selection,
-               const std::set<std::string>& skipped)
-      : connection_(connection), selection_(selection), skipped_(skipped) {}
+               const std::set<std::string>& skipped, bool rows_may_be_old)
+      : connection_(connection),
+        selection_(selection),
+        skipped_(skipped),
+        rows_may_be_old_(rows_may_be_old) {}
 
   Schema read() && {
     const std::map<Oid, std::string> namespaces = read_namespaces();
@@ -441,12 +445,8 @@ class SchemaReader {
         definitions().sequence_states.push_back(
             {fmt::format("ALTER SEQUENCE {} AS {} {} RESTART", name, row[1], options), {owner}});
       }
-      // Sequences are outside snapshots. Read now, the value is past every one in the dump's rows.
-      const Row state = connection_.query_row("SELECT last_value, is_called FROM " + name);
       definitions().sequence_states.push_back(
-          {fmt::format("SELECT pg_catalog.setval({}, {}, {})", quote_literal(name), state[0],
-                       state[1] == "t"),
-           {owner}});
+          {setval_statement(connection_, row[0], name, rows_may_be_old_), {owner}});
     }
   }
 
@@ -602,6 +602,7 @@ class SchemaReader {
   Connection& connection_;
   const Selection& selection_;
   const std::set<std::string>& skipped_;
+  const bool rows_may_be_old_;
   Schema schema_;
   std::map<std::string, Object> objects_;  // Chosen or not, by OID.
   std::map<Oid, Table> tables_;
@@ -625,8 +626,8 @@ std::string printed(const std::string& definition, std::string_view name) {
 }
 
 Schema read_schema(Connection& connection, const Selection& selection,
-                   const std::set<std::string>& skipped) {
-  return SchemaReader(connection, selection, skipped).read();
+                   const std::set<std::string>& skipped, bool rows_may_be_old) {
+  return SchemaReader(connection, selection, skipped, rows_may_be_old).read();
 }
 
 }  // namespace baton::cli

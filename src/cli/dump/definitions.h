@@ -36,7 +36,7 @@ struct Schema {
 // Reads what is chosen, in the connection's current snapshot, but for what has a `skipped` OID.
 // Throws on a kind of relation that it cannot dump, rather than leave it out.
 Schema read_schema(Connection& connection, const Selection& selection,
-                   const std::set<std::string>& skipped);
+                   const std::set<std::string>& skipped, bool rows_may_be_old);
 
 // Throws if it is empty: PostgreSQL prints definitions from its newest catalog.
 std::string printed(const std::string& definition, std::string_view name);

@@ -109,7 +109,8 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
   if (server == Server::kPostgres) {
     omissions = find_omissions(coordinator, options.selection);
   }
-  Schema schema = read_schema(coordinator, options.selection, omissions.oids);
+  Schema schema = read_schema(coordinator, options.selection, omissions.oids,
+                              !options.snapshot.empty() && !options.schema_only);
   if (server == Server::kPostgres) {
     guard.emplace(coordinator, options, schema);
   } else {
