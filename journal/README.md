@@ -21,6 +21,9 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [reading-past-rows](reading-past-rows.md) | A past table is read by a query of its own |
 | [fresh-reads](fresh-reads.md) | A replica's sessions share rounds of questions to a primary that a voter has confirmed |
 | [serializable](serializable.md) | SERIALIZABLE writers: validation at commit, and three ways past a hot row |
+| [one-state](one-state.md) | A serializable transaction that a lock has taken ahead shows nothing until its snapshot has caught up |
+| [one-account-of-snapshots](one-account-of-snapshots.md) | The limit, its warning and the status read one account of what each snapshot keeps |
+| [rights-in-the-past](rights-in-the-past.md) | An import of the past is read-only, and today's rights always apply |
 
 ## Locks and commits
 
@@ -73,6 +76,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [key-filters](key-filters.md) | Proving a random key absent without reading its leaf |
 | [stored-queues](stored-queues.md) | Bundles: writing less where memory is short, and a start that reads no queue |
 | [ledger](ledger.md) | What a ledger with random keys reads and writes beyond memory |
+| [memory-of-crowds](memory-of-crowds.md) | A statement that grows takes its turn for memory, and waits holding little |
 
 ## The cluster
 
@@ -102,6 +106,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [tls](tls.md) | TLS lies beneath the sockets, and peers key it by the cluster's secret |
 | [repair-and-restart](repair-and-restart.md) | Repair follows what commits suffer. Voters keep little log for a start to replay |
 | [warm-successors](warm-successors.md) | Voters read the primary's hot pages, and every node its own after a start |
+| [region-rules](region-rules.md) | A partner is known by its id, each voter holds its own lease, and the turn orders histories |
+| [loans-that-always-arrive](loans-that-always-arrive.md) | A loan outlives its waiters, and makes progress under any steady lag |
 
 ## SQL
 
@@ -167,6 +173,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [backups-to-object-storage](backups-to-object-storage.md) | A backup is the chunks of a copy, in an envelope that compresses and encrypts, in a folder or a bucket |
 | [change-stream](change-stream.md) | Published changes get log records of their own, which name their shape by its hash |
 | [resuming-dumps](resuming-dumps.md) | A dump resumes from a kept snapshot, which it knows by its token |
+| [proven-tables](proven-tables.md) | A subscribed table is proven or it is not, and a comparison that runs by itself proves it again |
 
 ## Tests and runs
 
@@ -176,6 +183,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [fault-audit](fault-audit.md) | With tiny caches, through faults and an upgrade, nothing was lost or wrong |
 | [subscription-generator](subscription-generator.md) | Generated changes of a subscription's sources, and what they found |
 | [cost-of-fixes](cost-of-fixes.md) | The fixes of 0.2.0 add a few loads and 7 bytes of log to a payment, and half a second to a failover |
+| [cost-of-the-fixes-of-0.7.0](cost-of-the-fixes-of-0.7.0.md) | What they cost the night, in turn with 0.6.0 |
 | [protections-removed](protections-removed.md) | The tests of races fail when each protection is taken out |
 | [handoff-stress](handoff-stress.md) | Imports and scans stay right under stress, and what had made scans slow |
 | [schedules](schedules.md) | Where several sessions behaved otherwise than on PostgreSQL |

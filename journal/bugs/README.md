@@ -25,6 +25,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 | [Sessions and memory](#sessions-and-memory) | 86 |
 | [Upgrades](#upgrades) | 45 |
 | [Commands, tests and the manual](#commands-tests-and-the-manual) | 32 |
+| [Fixed in 0.7.0](#fixed-in-070) | 117 |
 
 ## Storage and page servers
 
@@ -1296,3 +1297,150 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 - [MSK, vectors in arrays, and a variance's last decimal](three-corners-of-types.md)
 - [Small differences in bodies](small-differences-in-bodies.md)
 - [Small differences in results](small-differences-in-results.md)
+
+## Fixed in 0.7.0
+
+In the order of their fixes, with the pages of one change together.
+
+- [Cleanup fell behind for good on random keys](cleanup-fell-behind-on-random-keys.md)
+- [Drops ended a snapshot while the disk had room](drops-ended-a-snapshot-with-room-left.md)
+- [With page servers, a failover ended every old snapshot](failover-ended-snapshots-by-the-wrong-disk.md)
+- [Deleting rows that compress ended a snapshot with room left](packed-deletes-ended-a-snapshot.md)
+- [The retention limit ended young snapshots with the oldest](retention-limit-ended-young-snapshots.md)
+- [The retention limit waited for cleanup](retention-waited-for-cleanup.md)
+- [A healthy primary was called down after many drops](status-read-the-graveyard-for-each-holder.md)
+
+- [A move filled a replica that does not vote](move-filled-a-replica-that-does-not-vote.md)
+- [A move never started with the room that the manual asks for](move-never-started-with-the-stated-room.md)
+
+- [A replica crashed on a leaf that was freed before its shard was rebuilt](blank-page-from-a-rebuilt-shard.md)
+- [A busy page could not be borrowed while either node was behind](busy-page-never-arrived.md)
+- [A primary could lend an excerpt without an insert that was in the log](excerpt-without-a-logged-insert.md)
+- [A rebuild threw its shards away if storing them took over 30 s](rebuild-gave-up-after-30-s.md)
+- [One session's timeout voided the page that others waited for](timeout-voided-anothers-page.md)
+
+- [A restore lost the order of insertion under a domain's key](restore-lost-the-order-under-a-domain.md)
+- [A dump that another role finished kept its snapshot](resumed-dump-kept-its-snapshot.md)
+- [A dump lost every password, and a check obeyed the database's timeouts](tools-obeyed-applications-defaults.md)
+- [A restore, a check and a rebuild took the caller's settings](upkeep-took-the-callers-settings.md)
+
+- [A backup failed while a page was being repaired](backup-failed-beside-a-repair.md)
+
+- [The manual's views for a data lake misread or refused ordinary values](lake-views-misread-values.md)
+- [HAProxy's settings passed no client, and the deployment named an old package](recipes-did-not-work.md)
+
+- [JSON batches were refused in common forms, and so was half of a surrogate pair](json-batches-and-half-surrogates.md)
+- [Two stray quotes in a CSV file swallowed the rows between them](stray-quotes-swallowed-rows.md)
+
+- [LIKE with an ESCAPE clause read the whole table](like-with-escape-scanned.md)
+- [A merged function's tables needed rights though it was never called](merged-body-needed-rights-though-never-called.md)
+- [A percentile's fraction ignored the grouping set](percentile-ignored-its-grouping-set.md)
+- [Showing a nested BETWEEN ignored the timeout and the memory](shown-between-grew-without-bound.md)
+- [A stored literal before IN or BETWEEN had one type for all comparisons](stored-literal-had-one-type.md)
+
+- [A cursor over baton_rows_at outlived a REVOKE](cursor-over-past-rows-outlived-a-revoke.md)
+- [EXPLAIN over a view or a policy gave hidden values away](explain-gave-hidden-values-away.md)
+- [EXPLAIN over baton_rows_at gave any table's values away](explain-of-past-rows-needed-no-privilege.md)
+- [A policy that reads pg_auth_members saw a revoked membership](old-snapshot-showed-a-revoked-membership.md)
+- [One statement read two snapshots under one name](one-statement-read-two-snapshots-of-one-name.md)
+- [An old snapshot was read under a policy's old function](policy-used-its-old-function.md)
+- [A role that a policy shut out could change today's rows](removed-member-wrote-through-a-kept-snapshot.md)
+- [A restore to a time lacked that moment's kept snapshots](restore-to-a-time-lacked-its-snapshots.md)
+- [No REVOKE reached a table that was made anew](revoke-missed-a-dropped-table.md)
+
+- [A transaction that a lock took ahead of its snapshot showed two states](ahead-of-the-snapshot.md)
+- [A serializable COMMIT crashed the primary](commit-with-no-snapshot.md)
+- [A serializable writer missed changes to definitions](definitions-that-were-not-checked.md)
+- [A deposed primary denied a slot](deposed-primary-denied-a-slot.md)
+- [A fresh read asked the old region's primary](fresh-read-asked-the-old-region.md)
+- [A fresh read reused an earlier wait](fresh-read-reused-a-wait.md)
+- [Migrations that published new tables deadlocked](migrations-that-publish.md)
+- [Moves and rollbacks were taken for commits](moves-and-rollbacks-taken-for-commits.md)
+- [A queue's workers failed each other](queue-workers-failed-each-other.md)
+- [A READ ONLY transaction notified from stale reads](read-only-notifier.md)
+- [Rollbacks that nobody saw caused conflicts](rollbacks-that-nobody-saw.md)
+- [No migration worked under a SERIALIZABLE default](serializable-migrations.md)
+- [A session slowed with each sequence that it had used](sessions-slowed-with-each-sequence.md)
+
+- [Forced promotions that missed each other repeated sequence values](forced-regions-repeated-values.md)
+- [A forgotten standby went on following, unwatched](forgotten-standby-went-on-following.md)
+- [A forced promotion opened from a log that had been given up](given-up-log-won-by-its-epoch.md)
+- [`baton init --standby-of` was ignored in an old folder](init-ignored-standby-of.md)
+- [An old etcd that still ran hid a promotion](old-etcd-hid-a-promotion.md)
+- [The old region could not be forced, and its IDs went back](old-region-could-not-be-forced.md)
+- [`baton raise-version` did not look at the standby](raise-version-ignored-the-standby.md)
+- [A rebuilt standby looked like an interrupted switch](rebuilt-standby-looked-like-an-undo.md)
+- [`baton recover` and `baton reopen` each waited for the other](recover-and-reopen-waited-for-each-other.md)
+- [`baton recover` gave up commits that the standby had](recover-ignored-the-standby.md)
+- [A second standby of one name took the first one's place](second-standby-took-the-lease.md)
+- [A standby made its own source a standby](standby-claimed-its-own-source.md)
+- [A standby's nodes did less than other replicas](standby-was-no-ordinary-replica.md)
+- [One stopped clock outlasted the regions' lease](stopped-clock-outlasted-the-lease.md)
+- [A planned switch stopped both regions when an etcd took no write](switch-needed-an-etcd-that-took-no-write.md)
+- [An undo succeeded, and the switch went on](undo-left-a-handover-running.md)
+
+- [Questions that were answered long ago clogged a slower page server](answered-questions-clogged-a-server.md)
+- [A borrowing replica that caught up ended its listeners](catching-up-ended-listeners.md)
+- [One paused page server stopped all commits for 2 s](paused-page-server-stopped-commits.md)
+- [With its spare copies down, the primary lent as much as its replicas](primary-lent-while-spares-were-down.md)
+- [A rebuild gave way to commits that it was not slowing](rebuild-gave-way-for-nothing.md)
+- [Four slow borrowing replicas kept a fifth from ever opening](slow-roots-held-every-replica-back.md)
+
+- [`copy_again` left a table empty while its copy failed](copy-again-left-the-table-empty.md)
+- [A partition that was dropped here took rows that the publisher still had](dropped-partition-took-live-rows.md)
+- [A publication of inserts alone hid a converted column](feed-of-inserts-hid-a-conversion.md)
+- [What old rows held in a column was guessed](old-rows-values-were-guessed.md)
+- [With the default options, a partition came or went with its rows unnoticed](partitions-by-name-came-and-went-unnoticed.md)
+- [Changes on PostgreSQL that its catalog was taken to rule out](postgresqls-catalog-was-misread.md)
+- [A Baton publisher at cluster version 5 hid changes](publisher-at-version-5-hid-changes.md)
+- [Replicas said `following` of a subscription that had stopped](replica-said-following-of-a-stop.md)
+- [The stream left out an old key whose value lay apart](stream-dropped-an-old-key-that-lay-apart.md)
+- [A subscriber rounded the values of a column that had been widened there](subscriber-rounded-a-widened-column.md)
+- [Subscriptions stopped for good while their tables were equal](subscriptions-stopped-while-equal.md)
+- [A stretch that nothing had watched was trusted](unwatched-stretches-were-trusted.md)
+
+- [Two model tests came near their timeout under ThreadSanitizer](model-tests-near-their-timeout.md)
+- [A restore to a time gave the history that a forced promotion had given up](time-gave-the-given-up-history.md)
+
+- [A schema change's second attempt kept the first one's cursor](second-attempt-kept-a-cursor.md)
+
+- [A primary with a fast clock erased the history and kept snapshots](fast-clock-erased-the-past.md)
+- [An idle primary's last moments had its successor's commits](idle-primarys-moments-had-its-successors-commits.md)
+- [After a primary with a slow clock, a past moment had later commits](slow-clock-gave-a-wrong-past.md)
+
+- [A standby did little while the other region had no primary](standby-was-no-use-in-a-disaster.md)
+
+- [The lead passed between two ailing voters, and never reached the sound one](lead-passed-between-ailing-voters.md)
+- [A primary that stood still in short turns, or lost its cores to its host, never handed over](short-stops-went-unseen.md)
+- [A cache from 64 to about 140 MB was never warmed](small-cache-was-never-warmed.md)
+- [Voters that stood still together took the lead from a sound primary](stalling-voters-took-the-lead.md)
+- [A primary on a throttled disk never handed over](throttled-disk-kept-the-lead.md)
+
+- [An export from inside baton_rows_at gave a writable token](export-inside-past-rows-was-writable.md)
+- [A limit that fell ended a snapshot that kept next to nothing](falling-limit-ended-a-young-snapshot.md)
+- [A held cursor outlived the right to its snapshot](held-cursor-outlived-the-right-to-its-snapshot.md)
+- [A late page server had young snapshots ended](late-page-server-had-young-snapshots-ended.md)
+- [A move filled the log's disk of a replica that stores no pages](move-filled-a-replica-beside-page-servers.md)
+- [An open slot's export turned read-only after a minute](open-slots-export-turned-read-only.md)
+- [A REVOKE missed functions, schemas and columns that were made anew](revoke-missed-other-things-made-anew.md)
+
+- [A crowd that planned passed the memory](crowd-of-planners-passed-the-memory.md)
+- [A crowd of deep queries passed the memory](deep-queries-passed-the-memory.md)
+- [Batches under 16 kB took a node to many times its memory](small-batches-passed-the-memory.md)
+
+- [A scan chased new rows in the middle of its range](scan-chased-rows-in-mid-range.md)
+
+- [A bad block in old log kept a replica from its copy](bad-block-kept-a-replica-from-its-copy.md)
+- [On a full disk, merging took the readers' last frames](merger-took-the-readers-last-frames.md)
+- [A schema change beside full voters stopped all reads](schema-change-beside-full-voters.md)
+
+- [A large undo kept its locks](large-undo-kept-its-locks.md)
+- [A look at the sessions passed the memory](listing-sessions-passed-the-memory.md)
+- [Open writers' snapshots passed the memory](open-writers-snapshots-passed-the-memory.md)
+- [Others' row locks refused a first advisory lock](row-locks-refused-an-advisory-lock.md)
+
+- [A listed column that had another name for a while fed the wrong column](listed-column-had-another-name-for-a-while.md)
+
+- [A transaction that wrote nothing saw two catalogs](failed-schema-change-saw-another-catalog.md)
+
+- [A dump of a kept snapshot had a sequence behind its rows](old-dump-had-a-sequence-behind-its-rows.md)
