@@ -228,6 +228,31 @@ TEST_F(Borrowing, PagesAndTokensOfAnotherHistoryAreRefused) {
   EXPECT_THROW(read_token(replica().core().forest, token), SqlError);
 }
 
+// An open bug, which tests/known_issues/test_two_histories.py runs.
+TEST_F(Borrowing, DISABLED_APageOfAnotherHistoryIsRefusedThoughThatLogIsGone) {
+  set(0, "other history");
+  const Lsn lenders_end = primary().log().saved();
+  lender_.before_lending = [&](const pages::Loan& loan) {
+    const_cast<pages::Loan&>(loan).saved = lenders_end;  // As if it had stopped there.
+  };
+  options_.storage.keep_log_bytes = 0;
+  restart_replica();
+  test::take_other_history(primary().log(), replica().log(), "other history", "first history");
+  for (int round = 0; replica().log().oldest() <= lenders_end; ++round) {
+    ASSERT_LT(round, 1000) << "the replica keeps its log";
+    for (int record = 0; record < 100; ++record) {
+      primary().log().wait_saved(
+          primary().log().append(log::RecordType::kChangeShape, std::string(30000, 'x')), kNever,
+          runtime::Interruptible::kNo);
+    }
+    catch_up();
+    ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
+  }
+  std::optional<std::string> value;
+  state_of([&] { value = read(0); });
+  EXPECT_NE(value, "other history") << "histories are mixed";
+}
+
 TEST_F(Borrowing, APageThatIsAwayFailsItsReadersUntilItIsBack) {
   lender_.lend_from(nullptr);
   set(0, "changed");
