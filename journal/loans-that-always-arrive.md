@@ -34,6 +34,7 @@ each asks for a position that it has itself passed, and one that waits stands st
 If it is the borrower that lags, nothing waits, since records that the copy has are no longer queued.
 
 This is the one case in which a query can hold replay up. It takes a lender's lag, and at least 4 MB of records for pages that are on their way.
+At first even a query that had timed out could do so, which a tester pointed out. Now replay goes on once nobody has wanted the page for a second.
 
 ## Nobody waits any longer
 

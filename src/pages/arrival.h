@@ -35,6 +35,7 @@ struct Borrower::Arrival {
   std::size_t queued_bytes = 0;
   std::atomic<int> skips = 0;  // Queued records that replay has not finished.
   int waiters = 0;
+  Deadline left{};         // By the last of them.
   bool completes = false;  // A part that is in the pool. Fixed before the loan is asked for.
   bool wanted = false;     // It has had a waiter, and so is more than expected.
   bool knows_answer = false;

@@ -152,6 +152,7 @@ class Borrower {
   void leave(const std::shared_ptr<Arrival>& arrival);
   void give_up(Arrival& arrival);
   std::shared_ptr<Arrival> find_overlong(std::size_t room);
+  bool is_worth_waiting_for(const Arrival& arrival);
   std::size_t most_expected() const;
   // These need mutex_.
   bool prefers_part(PageId page);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kBetweenLooks = std::chrono::milliseconds(5);
 constexpr Duration kLongestLingering = std::chrono::minutes(5);
+constexpr Duration kWaitForNextWaiter = std::chrono::seconds(1);
 constexpr std::size_t kLeastRoomForQueues = 4 << 20;
 
 }  // namespace
@@ -27,6 +28,7 @@ void Borrower::let_linger(const std::shared_ptr<Arrival>& arrival) {
 void Borrower::leave(const std::shared_ptr<Arrival>& arrival) {
   const std::scoped_lock lock(mutex_);
   if (--arrival->waiters == 0) {
+    arrival->left = Clock::now();
     lingering_.size() < most_expected() / 2 || arrival->lingers ? let_linger(arrival)
                                                                 : cancel(*arrival);
   }
@@ -82,6 +84,15 @@ std::shared_ptr<Borrower::Arrival> Borrower::find_overlong(std::size_t room) {
   return bytes > room ? longest : nullptr;
 }
 
+// Statements that time out may follow each other, so a short gap between waiters does not count.
+bool Borrower::is_worth_waiting_for(const Arrival& arrival) {
+  if (const std::scoped_lock lock(mutex_);
+      arrival.waiters == 0 && Clock::now() > arrival.left + kWaitForNextWaiter) {
+    return false;
+  }
+  return !arrival.is_answered() && !stopped_ && peers_->is_coming(*arrival.loan);
+}
+
 // Any copy from a lender that is behind lacks all the records of its lag. So asking again would
 // never help, and once they fill their room, replay can only wait for that lender.
 void Borrower::keep_pace() {
@@ -97,7 +108,7 @@ void Borrower::keep_pace() {
   finish_lingering();
   next_look_ = after(kBetweenLooks);
   while (const std::shared_ptr<Arrival> longest = find_overlong(room)) {
-    if (!longest->is_answered() && !stopped_ && peers_->is_coming(*longest->loan)) {
+    if (is_worth_waiting_for(*longest)) {
       runtime::delay_for(runtime::Delay::kPageServerReplay, kBetweenLooks,
                          runtime::Interruptible::kYes);
       finish_lingering();

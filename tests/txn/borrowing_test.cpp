@@ -200,6 +200,16 @@ TEST_F(OneLeaf, HoldsUpNoReplayForALenderThatIsStuck) {
   expect_right_after(2);
 }
 
+TEST_F(OneLeaf, HoldsUpNoReplayOnceNobodyWantsIt) {
+  lender_.catches_up = true;
+  ask_and_time_out();
+  keep_changing();
+  EXPECT_TRUE(replica().wait_published(ship_log(), after(60s)));
+  lender_.answer();
+  catch_up();
+  expect_right_after(2);
+}
+
 TEST_F(OneLeaf, StillArrivesAfterAWaiterHasTimedOut) {
   ask_and_time_out();
   set(0, "changed");
