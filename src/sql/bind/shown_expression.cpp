@@ -345,15 +345,18 @@ class ExpressionShower {
   Phrase show(const ast::Between& between, const ast::Expr& /*expr*/) const {
     const bool negated = between.negated;
     const auto within = [&](const ast::Expr& low, const ast::Expr& high) {
-      return layout_.logical(negated ? Form::kOr : Form::kAnd,
-                             std::array{infix(*between.argument, negated ? "<" : ">=", low),
-                                        infix(*between.argument, negated ? ">" : "<=", high)});
+      std::array<Phrase, 2> tests;
+      tests[0] = infix(*between.argument, negated ? "<" : ">=", low);
+      tests[1] = infix(*between.argument, negated ? ">" : "<=", high);
+      return layout_.logical(negated ? Form::kOr : Form::kAnd, tests);
     };
-    const Phrase rising = within(*between.low, *between.high);
-    return between.symmetric
-               ? layout_.logical(negated ? Form::kAnd : Form::kOr,
-                                 std::array{rising, within(*between.high, *between.low)})
-               : rising;
+    if (!between.symmetric) {
+      return within(*between.low, *between.high);
+    }
+    std::array<Phrase, 2> ways;
+    ways[0] = within(*between.low, *between.high);
+    ways[1] = within(*between.high, *between.low);
+    return layout_.logical(negated ? Form::kAnd : Form::kOr, ways);
   }
 
   std::optional<Phrase> in_own_syntax(const ast::FunctionCall& call) const {
