@@ -61,7 +61,6 @@ Lsn Session::check_schema_reads() {
   return newest.schema_version();
 }
 
-// Each relation that the transaction has made is locked too.
 void Session::depend_on(const Lookups& lookups) {
   if (!is_serializable_ || (lookups.relations.empty() && lookups.routine_names.empty())) {
     return;
@@ -75,7 +74,9 @@ void Session::depend_on(const Lookups& lookups) {
   }
   const CatalogPtr committed = manager_.committed(transaction_.newest_committed_view());
   for (const auto& [oid, revision] : unlocked) {
-    if (committed->find_table(oid) != nullptr) {
+    const bool is_own =
+        committed->find_table(oid) == nullptr && newest_catalog()->find_table(oid) != nullptr;
+    if (!is_own && !is_temporary(oid)) {
       schema_reads_.note_unlocked(oid, revision);
     }
   }

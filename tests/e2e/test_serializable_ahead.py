@@ -106,16 +106,17 @@ def test_a_transaction_whose_first_snapshot_failed_has_none(sessions):
 
 
 @pytest.mark.parametrize("tell", ["NOTIFY prices", "SELECT pg_logical_emit_message(true, 'a', '')"])
-def test_a_read_only_transaction_that_tells_others_is_checked(sessions, tell):
-    reader, other = sessions
+def test_a_read_only_transaction_that_tells_others_is_checked(standalone, tell):
+    standalone.psql(SCHEMA)
 
     def commits(read, change):
-        reader.execute(f"{BEGIN} READ ONLY; {read}; {tell}")
-        other.execute(change)
-        try:
-            reader.execute("COMMIT")
-        except SerializationFailure:
-            return False
+        with standalone.connect() as reader:
+            reader.execute(f"{BEGIN} READ ONLY; {read}; {tell}")
+            standalone.psql(change)
+            try:
+                reader.execute("COMMIT")
+            except SerializationFailure:
+                return False
         return True
 
     assert commits("SELECT 1", "UPDATE prices SET batch = 2")
@@ -133,3 +134,11 @@ def test_a_schema_change_that_leaves_nothing_has_read_the_catalog(sessions, look
     other.execute("ALTER TABLE prices RENAME TO old")
     with pytest.raises(SerializationFailure):
         reader.execute("TABLE old")
+
+
+def test_a_schema_change_copies_no_table_that_has_been_dropped(sessions):
+    writer, other = sessions
+    writer.execute(f"{BEGIN}; SELECT 1")
+    other.execute("DROP TABLE loaded")
+    with pytest.raises(SerializationFailure):
+        writer.execute("CREATE TABLE copy AS TABLE loaded WITH NO DATA; COMMIT")

@@ -104,7 +104,7 @@ ExprPtr Binder::text_constant(std::string_view text, TypeId type) {
 }
 
 std::size_t Binder::need(const catalog::Table& table, catalog::Privileges privilege) {
-  if (lookups != nullptr) {
+  if (lookups != nullptr && catalog.find_table(table.oid) != nullptr) {
     lookups->note(table);
   }
   constexpr std::size_t kTypicalNeeds = 2;

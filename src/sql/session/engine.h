@@ -19,6 +19,7 @@
 #include "sql/session/queries/plan_cache.h"
 #include "sql/session/queries/query_memory.h"
 #include "sql/session/queries/text_memory.h"
+#include "sql/session/transactions/telling_readers.h"
 #include "stream/notification_hub.h"
 #include "txn/store.h"
 
@@ -81,6 +82,7 @@ class Engine {
   Activities activities;
   exec::Usage usage;
   StatementLog statement_log;
+  TellingReaders telling_readers;
   LogClock log_clock{store};
   stream::NotificationHub notifications{store};
   const std::shared_ptr<subscriptions::Subscribers> subscribers;

@@ -61,6 +61,7 @@ void TransactionBlock::start(Modes modes) {
   time_limit_ = env_.settings.values().transaction_timeout;
   timeout_.start(time_limit_);
   modes_ = modes;
+  readers_tell_others_ = env_.engine.telling_readers.has(env_.session_role());
   follow_modes();
   active_ = true;
   in_script_ = queried_ = false;
@@ -122,11 +123,11 @@ void TransactionBlock::commit() {
 }
 
 // READ ONLY allows notifications and messages, which count as writes. Such a transaction has
-// recorded no reads, so any commit fails it. The session's later ones do, or no retry could help.
+// recorded no reads, so any commit fails it. The role's later ones do, or no retry could help.
 void TransactionBlock::validate_if_it_tells_others() {
   if (env_.transaction.tells_others() && env_.transaction.has_snapshot() &&
       env_.catalogs.schema_reads()->may_have_read_rows()) {
-    readers_tell_others_ = true;
+    env_.engine.telling_readers.add(env_.session_role());
     env_.transaction.validate_unrecorded_reads();
   }
 }

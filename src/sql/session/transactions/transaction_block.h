@@ -145,7 +145,7 @@ class TransactionBlock {
   bool active_ = false;  // A failed block with no savepoint has already been rolled back.
   bool in_script_ = false;
   bool queried_ = false;
-  bool readers_tell_others_ = false;  // One of its READ ONLY transactions has.
+  bool readers_tell_others_ = false;  // As Engine::telling_readers said when it began.
   std::uint64_t statements_ = 0;
   Modes modes_;
   std::vector<Savepoint> savepoints_;
