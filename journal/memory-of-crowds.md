@@ -43,5 +43,8 @@ Only the last was built.
 A waiter holds its message twice, in the connection's buffer and as the statement's text. That is up to 48 kB for each session, which the limit does not bound.
 The work of a batch that waited is parsed twice. No node was run under a kernel's cap on memory.
 
+Each worker keeps the plans of the function that it compiled last, whatever its share. With 32 workers, 1,000 calls of a function of 200 inserts took 403 MB, where 373 are allowed.
+With 64 workers and 600 inserts, 128 calls took 1,491 MB. That cause was read from the code. Dropping the plans would have a trigger compile again for each row.
+
 A node of 48 MB takes 89 MB under random inserts, where 76 are allowed. About a dozen threads each keep 2 to 4 MB in the allocator. With one merger in place of four it took 81 MB.
 That was left out, since it was not enough and slows every small node's writes.

@@ -8,4 +8,4 @@
 
 **Fix.** [The rule for growth](../memory-of-crowds.md). All 2,000 now commit, with a peak of 349 MB.
 
-**Test.** `test_memory_of_crowds.py::test_batches`, also for blocks, functions and texts whose statements are known.
+**Test.** `test_memory_of_crowds.py::test_batches`, also for blocks and texts whose statements are known.

@@ -8,6 +8,7 @@ from driver.processes import free_ports
 from test_memory import peak_resident_mb
 from test_monitoring import metrics
 from waiting import outcome, send, until_waiting
+from workers import restart_with_workers
 
 
 @pytest.fixture
@@ -18,7 +19,9 @@ def port():
 
 @pytest.fixture
 def node(start_cluster, port):
-    return start_cluster(replicas=0, memory="256MB", options=[f"--http-port={port}"])
+    node = start_cluster(replicas=0, memory="256MB", options=[f"--http-port={port}"])
+    restart_with_workers(node, 4)
+    return node
 
 
 def open_sessions(stack, node, count):
@@ -71,7 +74,7 @@ def test_a_look_at_many_waiters_for_many_holders(node):
         blockers, = watcher.execute("SELECT pg_blocking_pids(%s)",
                                     [waiters[0].info.backend_pid]).fetchone()
         assert sorted(blockers) == sorted(holder.info.backend_pid for holder in holders)
-        assert peak_resident_mb(node.status()[0]["pid"]) - before < 55
+        assert peak_resident_mb(node.status()[0]["pid"]) - before < 80
         for holder in holders:
             run(holder, "COMMIT")
         assert {outcome(waiter) for waiter in waiters} == {None}

@@ -1,11 +1,9 @@
 """A very small node's threads keep more than its fixed part allows for."""
 
-import re
-
 import pytest
 from expected import bug, known_issue
-from test_damaged_pages import start_again
 from test_memory import peak_resident_mb
+from workers import restart_with_workers
 
 ROW = "(gen_random_uuid(), gen_random_uuid(), random() * 1e6, repeat(md5(random()::text), 2))"
 
@@ -14,10 +12,7 @@ ROW = "(gen_random_uuid(), gen_random_uuid(), random() * 1e6, repeat(md5(random(
 @known_issue("Inserts under random keys take a node of 48 MB more than 28 MB past its `memory`")
 def test_it_stays_near_its_memory(start_cluster, tmp_path):
     node = start_cluster(replicas=0, memory="48MB")
-    node.kill(0)
-    settings = node.folder / "node0.toml"
-    settings.write_text("workers = 12\n" + re.sub(r"(?m)^workers = .*\n", "", settings.read_text()))
-    start_again(node)
+    restart_with_workers(node, 12)
     node.psql("""CREATE TABLE t (id uuid PRIMARY KEY, key uuid UNIQUE, account int, note text);
                  CREATE INDEX ON t (account)""")
     script = tmp_path / "load.sql"
