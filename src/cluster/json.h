@@ -45,7 +45,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     tip, replayed, damaged, full, lapsed, lease_asked, lease_granted, serial, holders, oldest_log,
     unheard, lacks_etcd, sync_time, round_trip, disk_traffic, room, device_silence, stopping,
     cleared, losses, stopped, mostly_stopped, cores, typical_sync, kernel, gave_up_for, rival,
-    is_in_office, was_open, is_in_doubt, is_excused, is_reopened)
+    is_in_office, was_open, is_in_doubt, is_excused, is_reopened, lacks_lease)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

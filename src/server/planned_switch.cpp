@@ -18,6 +18,10 @@ using cluster::RegistryContents;
 
 // The pause in writes includes the replay of this much.
 constexpr std::uint64_t kMostLagBytes = 16 << 20;
+// A primary calls a handover off if an etcd or a voter stalls for a few seconds.
+constexpr int kMostRequests = 3;
+// With a primary that does not answer, or does not take writes just now.
+constexpr Duration kPatienceWithPrimary = std::chrono::seconds(5);
 
 // Returns whether that cluster's primary is sure to go on. It no longer is once it has asked etcd.
 bool call_handover_off(const Config& config, const RegistryContents& contents) try {
@@ -38,7 +42,7 @@ class PlannedSwitch {
 
   // Each step follows from the two records alone, so it goes on from wherever another has stopped.
   void take_turn() {
-    for (bool has_asked = false;;) {
+    for (int requests = 0;;) {
       const RegistryContents own = read_registry(config_);
       const Record& record = own.state.record;
       if (record.region.part == Part::kForced) {
@@ -57,7 +61,7 @@ class PlannedSwitch {
         swap_record(config_, record, taken(record, partners), partners.region.handed);
       } else if (is_offered(record, partners)) {
         swap_record(abroad_->config(), partners, given_back(partners, record));
-      } else if (std::exchange(has_asked, true)) {
+      } else if (++requests > kMostRequests) {
         throw refusal("{} has called the switch off, and goes on; try again", name());
       } else {
         ask_to_hand_over(own, theirs);
@@ -114,6 +118,7 @@ class PlannedSwitch {
     const cluster::Names& voters = own.state.record.voters;
     // A voter that still had a log of its own could then win the election with it.
     const bool needs_all = partners.epoch <= own.state.record.epoch;
+    Deadline primary_due = after(kPatienceWithPrimary);
     for (const Deadline end = after(kOpeningLimit);; std::this_thread::sleep_for(kBetweenLooks)) {
       const NodeStatus source = status_of(config_, primary);
       cluster::Names ready;
@@ -125,7 +130,11 @@ class PlannedSwitch {
           ready.push_back(cluster::name_abroad(config_.cluster->name, node.name));
         }
       }
-      if (!takes_writes(source)) {
+      if (takes_writes(source)) {
+        primary_due = after(kPatienceWithPrimary);
+      } else if (Clock::now() < primary_due) {
+        continue;
+      } else {
         throw refusal("{} has no working primary", name())
             .with_hint("Bring it back, or see baton promote --force.");
       }

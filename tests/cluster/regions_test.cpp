@@ -245,6 +245,21 @@ TEST(Regions, ARegionThatIsOpenTakesItOnAndObeysItsLease) {
   }
 }
 
+TEST(Regions, TakingUpTheLeaseShutsNothing) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Regions both(seed, 2s);
+    ASSERT_TRUE(both.settle());
+    World& forced = both.second;
+    forced.cut_off_from_partner();
+    forced.force_promotion();
+    ASSERT_TRUE(both.promote(forced));
+    ASSERT_TRUE(both.pass(1s));
+    forced.cuts.clear();
+    EXPECT_FALSE(forced.run_until([&] { return !forced.has_writer(); }, 5s)) << "seed " << seed;
+    EXPECT_TRUE(forced.etcd.record.region.is_leased);
+  }
+}
+
 TEST(Regions, AnOperatorsWordWaitsForAnElectionAndEndsWithIt) {
   Regions both(11);
   World& old = both.first;

@@ -3,7 +3,6 @@
 import contextlib
 import re
 import shutil
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,7 @@ import psycopg
 import pytest
 from deployment import Deployment
 from etcd_faults import Etcd
-from harness import wait_until
+from harness import paused, wait_until
 from payers import Payers
 from test_kept_snapshots import keep, rows_in
 
@@ -76,11 +75,8 @@ def is_shut(region):
 
 @contextlib.contextmanager
 def without_etcd(region):
-    region.etcd().send_signal(signal.SIGSTOP)
-    try:
+    with paused(region.etcd().pid):
         yield
-    finally:
-        region.etcd().send_signal(signal.SIGCONT)
 
 
 def pay_either(first, second):

@@ -27,7 +27,8 @@ void RegionGuard::on_beacon(const Beacon& beacon, Deadline now) {
   if (now >= deaf_until_) {
     open_until_ = beacon.is_in_office ? now + kShutAfter : open_until_;
     told_open_until_ = beacon.was_open ? now + kBeaconLifetime : told_open_until_;
-    voters_[beacon.from] = {beacon.is_in_doubt, beacon.is_reopened, now + kBeaconLifetime};
+    voters_[beacon.from] = {beacon.is_in_doubt, beacon.is_reopened, beacon.lacks_lease,
+                            now + kBeaconLifetime};
     is_excused_ &= !beacon.is_in_office || beacon.is_excused;
   }
 }
@@ -112,6 +113,7 @@ void RegionGuard::describe(const Record& own, Beacon& beacon, Deadline now) cons
     beacon.is_in_doubt = is_in_doubt(own, now);
     beacon.is_excused = is_excused_;
     beacon.is_reopened = reopened_at_.has_value();
+    beacon.lacks_lease = !reopened_at_ && !(sees_standby_of(own) && is_fresh(now));
   }
 }
 
@@ -284,7 +286,12 @@ Region RegionGuard::wanted(const Record& own, bool is_open, Deadline now) const 
   } else if (sees_standby_of(own) && is_fresh(now) && !reopened_at_) {
     const Region& theirs = seen_->record.region;
     region.lease_ms = theirs.lease_ms;
-    region.is_leased = region.lease_ms != 0 && region.part == Part::kInCharge;
+    // Before a voter has its own, asking for leases would shut the region.
+    const bool a_voter_is_ready = std::ranges::any_of(voters_, [&](const auto& voter) {
+      return !voter.second.lacks_lease && now < voter.second.until;
+    });
+    region.is_leased = region.lease_ms != 0 && region.part == Part::kInCharge &&
+                       (region.is_leased || a_voter_is_ready);
     region.offer = theirs.handed == Tip{} ? TurnOffer{} : region.offer;
   }
   // A standby that has been rebuilt where the last one was succeeds it. That one may have been

@@ -72,6 +72,7 @@ class RegionGuard {
   struct Opinion {
     bool is_in_doubt = false;
     bool is_reopened = false;
+    bool lacks_lease = false;
     Deadline until{};
   };
 

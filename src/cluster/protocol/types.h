@@ -247,6 +247,7 @@ struct Beacon {
   bool is_in_doubt = false;
   bool is_excused = false;
   bool is_reopened = false;
+  bool lacks_lease = false;  // It could not follow a primary, if the record asked for one.
 };
 
 // What the node's log is used for.
