@@ -68,7 +68,7 @@ Record record_after_forcing(const Config& config, const RegistryContents& conten
                   fmt::join(own.voters, ", "));
   }
   const Record remade = record_after(own, nodes, own.voters);
-  const cluster::Names given_up = given_up_by(own.region.forcing, nodes);
+  const cluster::Names given_up = given_up_by(own, nodes);
   std::erase_if(nodes, [&](const auto& node) { return cluster::contains(given_up, node.name); });
   const KnownPast& best = *std::ranges::max_element(nodes, {}, &KnownPast::tip);
   const NodeStatus status = status_of(config, contents.members.at(best.name));
@@ -123,7 +123,8 @@ std::string force_promotion(const Config& config) {
         .with_hint("To give that up too, run this again.");
   }
   // The record cannot say so before cluster version 7.
-  if (region.forcing.previous == Epoch{} && before.part != Part::kForced) {
+  if (region.forcing.previous == Epoch{} && before.part == Part::kStandby &&
+      before.handed == cluster::Tip{}) {
     region.forcing.previous = before.forcing.epoch;
   }
   return status_of_primary(config, contents).role == "primary"

@@ -97,8 +97,8 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
 namespace {
 
 // Returns those whose logs now count as empty.
-Names pass_over_given_up(const cluster::Forcing& forcing, std::vector<KnownPast>& nodes) {
-  Names given_up = given_up_by(forcing, nodes);
+Names pass_over_given_up(const cluster::Record& record, std::vector<KnownPast>& nodes) {
+  Names given_up = given_up_by(record, nodes);
   for (KnownPast& node : nodes) {
     if (contains(given_up, node.name)) {
       node = {.name = node.name, .fetching = node.fetching};
@@ -175,7 +175,7 @@ void recreate_record(const Config& config, const Names& voters, const cluster::R
     }
   }
   StandbyHearing(config, record).hear_all(nodes);
-  pass_over_given_up(record.region.forcing, nodes);
+  pass_over_given_up(record, nodes);
   registry_of(config).recreate(id, record, note_after(nodes, voters), in_etcd.revision);
 }
 
@@ -425,7 +425,7 @@ class Recovery {
     nodes_ = hearing_.hear_all();
     contents_.members = read_registry(config_).members;  // Some may have enrolled meanwhile.
     standby_.hear_all(nodes_, &contents_.members);
-    given_up_ = pass_over_given_up(contents_.state.record.region.forcing, nodes_);
+    given_up_ = pass_over_given_up(contents_.state.record, nodes_);
     std::ranges::stable_partition(nodes_,
                                   [&](auto& node) { return !contains(given_up_, node.name); });
     std::ranges::stable_sort(nodes_, std::greater(), &KnownPast::saved_tip);

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "cluster/protocol/region_guard.h"
+#include "cluster/recovery/known_past.h"
 #include "cluster/simulation/storm.h"
 
 namespace baton::cluster::simulation {
@@ -448,6 +449,34 @@ TEST(Regions, NoLeaseOutlastsTheWaitOfTheNextStandby) {
 }
 
 TEST(Regions, NorDoesThatCountOnALongerOne) { force_after_shortening_the_lease(false, false); }
+
+// Its log went on after a loss in each of those epochs.
+KnownPast with_losses(std::string name, std::initializer_list<std::uint64_t> epochs) {
+  KnownPast node{.name = std::move(name)};
+  for (const std::uint64_t epoch : epochs) {
+    node.history.epochs.push_back({Epoch{epoch}, node.history.end});
+    node.history.losses.push_back(node.history.epochs.back());
+    node.history.end = node.history.end + 1000;
+  }
+  return node;
+}
+
+TEST(GivenUpLogs, AreOnlyThoseOfTheTurnThatThePromotionEnded) {
+  Record record{.epoch = Epoch{3001}};
+  record.region = {.part = Part::kStandby, .partners_epoch = Epoch{1503}, .forcing = {Epoch{1500}}};
+  const KnownPast first_try = with_losses("a", {1501});
+  const KnownPast second_try = with_losses("b", {1502});
+  const KnownPast higher = with_losses("c", {3000});
+  EXPECT_EQ(given_up_by(record, {first_try, second_try}), Names{});
+  EXPECT_EQ(given_up_by(record, {first_try, second_try, higher}), Names{"c"});
+  EXPECT_EQ(given_up_by(record, {higher}), Names{});
+  // The partner has made its record again, and has recovered without the promotion's log.
+  record.region.partners_epoch = Epoch{3002};
+  EXPECT_EQ(given_up_by(record, {first_try, higher}), Names{});
+  record = {.epoch = Epoch{6000}, .region = {.forcing = {Epoch{1500}}}};
+  EXPECT_EQ(given_up_by(record, {first_try, higher, with_losses("east/c", {3000})}),
+            Names{"east/c"});
+}
 
 TEST(RegionGuard, AForgottenPartnersPromotionStopsNothing) {
   Record paired{.revision = 1, .region = {.partner = {.name = "west"}}};

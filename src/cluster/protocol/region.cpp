@@ -7,8 +7,8 @@
 namespace baton::cluster {
 namespace {
 
-// Each election of a forced promotion needs the operator's command to be running.
-constexpr std::uint64_t kMostElectionsWhileForced = 100;
+// More elections than a forced promotion holds, since each needs the operator's command to run.
+constexpr std::uint64_t kLongestRun = 100;
 
 // A new epoch that no process may lead. It fences the last one's primary.
 Record without_primary(const Record& own, Part part, std::uint64_t turn, Epoch after) {
@@ -118,13 +118,11 @@ Record forced(const Record& own, Epoch spent, const Remains& best) {
   next.spent = next.epoch;
   next.region.is_leased = false;
   const Forcing& last = region.forcing;
-  const bool has_only_previous =
-      !opening_of(last.epoch, best.history) && opening_of(last.previous, best.history);
   next.region.forcing = {
       .epoch = next.epoch,
       .since = given_up_since(last, best),
       .losses = if_admitted(own, std::max(last.losses, best.losses) + unheard + 1),
-      .previous = if_admitted(own, has_only_previous ? last.previous : last.epoch)};
+      .previous = if_admitted(own, unheard == 0 ? last.epoch : Epoch{})};
   return next;
 }
 
@@ -172,10 +170,13 @@ Record claimed(const Record& stranger, const Record& own, Partner self) {
   return next;
 }
 
+bool are_of_one_run(Epoch one, Epoch other) {
+  return raw(std::max(one, other)) - raw(std::min(one, other)) <= kLongestRun;
+}
+
 std::optional<Epoch> opening_of(Epoch forced_in, const log::History& log) {
   const auto loss = std::ranges::upper_bound(log.losses, forced_in, {}, &log::EpochStart::epoch);
-  return forced_in != Epoch{} && loss != log.losses.end() &&
-                 raw(loss->epoch) <= raw(forced_in) + kMostElectionsWhileForced
+  return forced_in != Epoch{} && loss != log.losses.end() && are_of_one_run(forced_in, loss->epoch)
              ? std::optional(loss->epoch)
              : std::nullopt;
 }

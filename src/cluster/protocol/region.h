@@ -68,6 +68,8 @@ Record claimed(const Record& stranger, const Record& own, Partner self);
 
 // The epoch in which that log went on after that promotion, if it has one that can be that.
 std::optional<Epoch> opening_of(Epoch forced_in, const log::History& log);
+// Whether no skip lies between two epochs, as far as their numbers show.
+bool are_of_one_run(Epoch one, Epoch other);
 // How long one waits. The rest allows for clocks that run at different rates.
 inline Duration wait_for_lease(const Region& region) {
   return std::chrono::milliseconds(region.lease_ms + region.lease_ms / 5);

@@ -81,7 +81,7 @@ struct Forcing {
   std::int64_t since = 0;  // No later than its last commit, in Unix microseconds. 0 if unknown.
   // Its sequences have skipped for so many in all, which is more than in any earlier turn.
   std::uint64_t losses = 0;
-  Epoch previous{};  // That of the last one before it, whose log it was to go on from.
+  Epoch previous{};  // That of the last one before it, if its region was following that.
 
   auto operator<=>(const Forcing&) const = default;
 };

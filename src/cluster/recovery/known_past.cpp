@@ -48,26 +48,34 @@ std::vector<KnownPast> canvass(const std::vector<Member>& members, const std::st
   return known_pasts;
 }
 
-Names given_up_by(const Forcing& forcing, const std::vector<KnownPast>& nodes) {
-  for (const Epoch forced_in : {forcing.epoch, forcing.previous}) {
-    std::optional<Epoch> opening;
-    for (const KnownPast& node : nodes) {
-      const std::optional<Epoch> own = opening_of(forced_in, node.history);
-      opening = own && (!opening || own < opening) ? own : opening;
-    }
-    if (!opening) {
+// Several elections may have tried to open one promotion. Their logs go by their epochs, as do all
+// the logs of a region that has led since. So do all if the last primary's own log lacks the
+// promotion, as it may after `baton recover`.
+Names given_up_by(const Record& record, const std::vector<KnownPast>& nodes) {
+  const Region& region = record.region;
+  const bool leads = region.part == Part::kInCharge;
+  const Epoch forced_in =
+      region.part == Part::kForced ? region.forcing.previous : region.forcing.epoch;
+  const Epoch last_led = leads ? record.epoch : region.partners_epoch;
+  const auto has_it = [&](const KnownPast& node) {
+    return opening_of(forced_in, node.on_disk().history).has_value();
+  };
+  if (region.handed != Tip{} || std::ranges::none_of(nodes, has_it)) {
+    return {};
+  }
+  Names names;
+  for (const KnownPast& node : nodes) {
+    const Epoch last = node.on_disk().history.last_epoch();
+    if (has_it(node) || last <= forced_in || (leads && !is_abroad(node.name)) ||
+        (region.part == Part::kForced && last > region.forcing.epoch)) {
       continue;
     }
-    Names names;
-    for (const KnownPast& node : nodes) {
-      const log::History history = node.on_disk().history;
-      if (opening_of(forced_in, history) != opening && history.last_epoch() > *opening) {
-        names.push_back(node.name);
-      }
+    if (are_of_one_run(last, last_led)) {
+      return {};
     }
-    return names;
+    names.push_back(node.name);
   }
-  return {};
+  return names;
 }
 
 Findings findings_of(const std::vector<KnownPast>& known_pasts, std::size_t asked) {

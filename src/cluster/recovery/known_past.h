@@ -49,9 +49,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KnownPast, name, cluster_id, rec
 std::vector<KnownPast> canvass(const std::vector<Member>& members, const std::string& cluster_id,
                                const replication::Secret& secret);
 
-// Those whose logs are of a turn that the forced promotion has given up, while another has its log.
+// Those whose logs are of a turn that the last forced promotion gave up, while another has its log.
 // Their epochs may be the higher, since both regions skip some at random.
-Names given_up_by(const Forcing& forcing, const std::vector<KnownPast>& nodes);
+Names given_up_by(const Record& record, const std::vector<KnownPast>& nodes);
 
 Findings findings_of(const std::vector<KnownPast>& known_pasts, std::size_t asked);
 
