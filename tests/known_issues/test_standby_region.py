@@ -11,8 +11,31 @@ from etcd_faults import Detour
 from expected import bug, known_issue
 from harness import wait_until
 from test_forced_regions import lose_two_disks, start_nodes
-from test_standby import (add_row, check_equal, fresh_rows, pair_with, regions,  # noqa: F401
-                          without_etcd)
+from test_standby import (add_row, check_equal, fresh_rows, pair_with, promote,  # noqa: F401
+                          regions, without_etcd)
+
+
+@known_issue("If a region in charge is forced though its standby was never promoted, and the "
+             "standby is forced later without hearing of that, the earlier promotion wins when the "
+             "two meet")
+def test_the_later_of_two_forced_promotions_wins(regions, baton):  # noqa: F811
+    east, west = regions
+    check_equal(east, west)
+    west.kill(0, 1, 2)
+    east.kill(0, 1, 2)
+    with without_etcd(west):
+        start_nodes(east)
+        promote(baton, east, "--force")
+        east.kill(0, 1, 2)
+    with without_etcd(east):
+        start_nodes(west)
+        promote(baton, west, "--force")
+        add_row(west)
+    start_nodes(east)
+    losers = wait_until(lambda: [region for region in regions if region.status()[0]["is_standby"]],
+                        "one has stood down")
+    with bug():
+        assert losers == [east]
 
 
 @known_issue("While the standby's etcd is down, `baton recover` warns, and gives up commits that "
