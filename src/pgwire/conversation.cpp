@@ -292,6 +292,7 @@ void Conversation::write_notifications(sql::Notifications& notifications) {
 // The request's outcome is settled, and an error before ReadyForQuery would be taken for it. So
 // whatever ends the session meanwhile comes after that.
 void Conversation::end_answer(sql::Notifications* notifications) {
+  session_.pay_cleanup();
   const auto write_ready = [this] {
     session_.report_settings([&](std::string_view name, std::string_view value) {
       channel_.write('S').string(name).string(value).finish();

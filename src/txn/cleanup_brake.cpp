@@ -44,7 +44,8 @@ bool CleanupBrake::must_wait(double share) const {
   return is_behind_ && share_ < share && Clock::now() < stands_still_from_;
 }
 
-void CleanupBrake::wait_for(double bytes) {
+void CleanupBrake::pay_for(std::uint64_t deleted_bytes, std::optional<Duration> limit) {
+  const auto bytes = static_cast<double>(deleted_bytes);
   double share = 0;
   {
     const std::scoped_lock lock(lock_);
@@ -57,9 +58,10 @@ void CleanupBrake::wait_for(double bytes) {
     ++waiters_;
   }
   const Deadline began = Clock::now();
+  const Deadline end = began + std::min(limit.value_or(kLongestBraking), kLongestBraking);
   try {
     const runtime::Delayed delayed(runtime::Delay::kCleanup);
-    while (must_wait(share) && Clock::now() < began + kLongestBraking) {
+    while (must_wait(share) && Clock::now() < end) {
       schedule_point("cleanup.brakes_writer");
       runtime::sleep_for(std::max(kBetweenLooks, (Clock::now() - began) / 16),
                          runtime::Interruptible::kYes);

@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
@@ -31,15 +32,11 @@ class CleanupBrake {
   // ---- For a writer, once its commit is saved ----
 
   // An interrupt ends the wait, and is not thrown, since the commit has succeeded.
-  void pay_for(std::uint64_t deleted_bytes) {
-    if (deleted_bytes != 0 && is_behind_.load(std::memory_order_relaxed)) [[unlikely]] {
-      wait_for(static_cast<double>(deleted_bytes));
-    }
-  }
+  void pay_for(std::uint64_t deleted_bytes, std::optional<Duration> limit);
+  bool is_behind() const { return is_behind_.load(std::memory_order_relaxed); }
   std::uint64_t delay_microseconds() const { return delay_microseconds_; }
 
  private:
-  void wait_for(double bytes);
   bool must_wait(double share) const;
 
   const double slack_;

@@ -588,14 +588,19 @@ void Transaction::rollback() {
 }
 
 Lsn Transaction::commit() {
-  // Other sessions may be waiting for the caller to publish a new shape.
   const std::uint64_t deleted_bytes = changed_schema_ ? 0 : writes_.deleted_bytes;
   const Lsn position = commit_logged();
-  core_.cleanup_brake.pay_for(deleted_bytes);
+  if (deleted_bytes != 0 && core_.cleanup_brake.is_behind()) [[unlikely]] {
+    cleanup_debt_ += deleted_bytes;
+  }
   if (private_) [[unlikely]] {
     private_->commit();
   }
   return position;
+}
+
+void Transaction::pay_cleanup(std::optional<Duration> limit) {
+  core_.cleanup_brake.pay_for(std::exchange(cleanup_debt_, 0), limit);
 }
 
 Lsn Transaction::commit_logged() {

@@ -90,6 +90,10 @@ class Transaction {
   // nothing was written. If the wait is interrupted it throws an error that ends the session,
   // because the outcome is unknown.
   Lsn commit();
+  // Whether its commits have deleted rows while cleanup was behind, and have not waited for that.
+  bool owes_cleanup() const { return cleanup_debt_ != 0; }
+  // Between transactions. See cleanup_brake.h.
+  void pay_cleanup(std::optional<Duration> limit = std::nullopt);
   void rollback();
 
   Savepoint savepoint();
@@ -387,6 +391,7 @@ class Transaction {
   std::vector<OwnChanges> own_changes_;  // Oldest first. Some may be of earlier transactions.
 
   tree::WriteContext writes_;
+  std::uint64_t cleanup_debt_ = 0;
   WriteSet written_;
   UndoList undo_;
   std::unique_ptr<SqlError> failed_undo_;  // Then the transaction can only be rolled back.

@@ -226,8 +226,16 @@ TEST_F(RetentionTest, OnlyThoseWhoOutrunCleanupWaitForIt) {
   });
 
   Gate braked("cleanup.brakes_writer");
-  remove_range(1500, 1600, kPadding);
-  auto deleter = in_background([&] { remove_range(1600, 8000, kPadding); });
+  const auto remove_and_pay = [&](std::uint64_t first, std::uint64_t end) {
+    Client client(primary(), tree_);
+    for (std::uint64_t number = first; number < end; ++number) {
+      client.remove(key_of(number, kPadding));
+    }
+    client.commit();
+    client.pay_cleanup();
+  };
+  remove_and_pay(1500, 1600);
+  auto deleter = in_background([&] { remove_and_pay(1600, 8000); });
   braked.wait_until_reached();
   EXPECT_EQ(Client(primary(), tree_).rows().size(), 10U);  // Its commit shows.
   rewrite(kMb);

@@ -68,6 +68,8 @@ class Session {
 
   // Commits an implicit transaction.
   void sync();
+  // Call just before ReadyForQuery. It may wait, but throws nothing.
+  void pay_cleanup() { env_.block.pay_cleanup_if_idle(); }
   // Rolls back, or leaves an explicit transaction failed.
   void fail(const SqlError& error);
   // Before that: the error that the client is to get for a step's. It may be 40001.

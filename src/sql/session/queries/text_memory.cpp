@@ -48,4 +48,9 @@ void TextMemory::Holder::await() {
   }
 }
 
+bool TextMemory::is_held_by_caller() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(holders_, &Holder::is_callers);
+}
+
 }  // namespace baton::sql

@@ -21,6 +21,7 @@ class TextMemory {
     // After that has failed, waits while other sessions' recent texts hold enough, and otherwise
     // throws 53200. An older one may be prepared, or be waiting for this session's locks.
     void await();
+    bool is_callers() const { return session_ == &runtime::Task::current(); }
 
    private:
     bool try_join() REQUIRES_LOCK(all_.mutex_);
@@ -33,6 +34,8 @@ class TextMemory {
   };
 
   explicit TextMemory(exec::Workspace& workspace) : workspace_(workspace) {}
+
+  bool is_held_by_caller();
 
  private:
   exec::Workspace& workspace_;

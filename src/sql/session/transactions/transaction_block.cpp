@@ -120,6 +120,19 @@ void TransactionBlock::commit() {
   last_commit_ = std::max(last_commit_, number);
   std::move(resume).Invoke();
   ended(true);
+  // Others would wait for a long text's memory, so its session pays once that is free.
+  if (env_.transaction.owes_cleanup() && !env_.engine.texts.is_held_by_caller()) [[unlikely]] {
+    env_.transaction.pay_cleanup(env_.settings.values().statement_timeout);
+  }
+}
+
+void TransactionBlock::pay_cleanup_if_idle() {
+  if (env_.transaction.owes_cleanup() && !active_) [[unlikely]] {
+    env_.portals.trim();
+    env_.statements.trim();
+    env_.transaction.pay_cleanup(env_.settings.values().statement_timeout);
+    runtime::Task::current().discard_interrupt();  // A cancel has nothing else left to stop.
+  }
 }
 
 // READ ONLY allows notifications and messages, which count as writes. Such a transaction has

@@ -71,6 +71,8 @@ class TransactionBlock {
   std::string_view run(const ast::Transaction& statement);
   void set_modes(const ast::TransactionModes& modes);
   void commit_if_implicit();
+  // Call at the end of an exchange with the client.
+  void pay_cleanup_if_idle();
   // Whether the transaction is only that of the running statement, which may then end it.
   bool is_one_statement() const { return status_ == TransactionStatus::kIdle && !in_script_; }
   // For a procedure's COMMIT and ROLLBACK. It starts the next.
