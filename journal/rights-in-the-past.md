@@ -24,4 +24,5 @@ The third row closes a route that the first two leave open. A role can export a 
 
 So a writer that imports another node's export over a minute late is refused, if there is a history or an older kept snapshot.
 
-The origin follows the fields that 0.6.0 reads, and that release passes over it. So it needs no new cluster version, but a node of 0.6.0 enforces none of this.
+The origin waits for cluster version 7. Before that, a token counts as kept if a kept snapshot has its position, and any other as an export of long ago.
+So all of them are read-only, but one of the history needs no privilege from whoever is handed it. A node of 0.6.0 enforces none of this.

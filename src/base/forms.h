@@ -31,6 +31,7 @@ enum class NewForm : std::uint8_t {
   kSourceChanges = 6,
   kStrayRows = 6,
   kTightLeaves = 6,  // NodeView::settled_below() may be set.
+  kTokenOrigins = 7,
   kUnprovenStarts = 6,
   kUpgradeMarks = 6,
   kPartnerIds = 7,  // And what a record has of offers and of forced promotions' losses.

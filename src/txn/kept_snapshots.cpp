@@ -154,7 +154,7 @@ KeptSnapshot KeptSnapshots::named(std::string_view name) {
 }
 
 bool KeptSnapshots::may_preserve(std::string_view token) {
-  const TxnId horizon = horizon_of(core_.forest, token);
+  const TxnId horizon = snapshot_of(core_.forest, token).horizon();
   return core_.options.history != Duration::zero() ||
          std::ranges::any_of(table_.list(), [&](const KeptSnapshot& kept) {
            return kept.snapshot.horizon() <= horizon && state_of(kept) != State::kLost;

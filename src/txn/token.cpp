@@ -14,7 +14,7 @@
 
 // A token is the prefix, then in base64: the cluster's tag, the snapshot, the epoch of its
 // position with its nonce, the log's checksum there, its last commit's time, its origin, and their
-// code. Release 0.6.0 passes over the origin.
+// code.
 
 namespace baton::txn {
 namespace {
@@ -64,9 +64,12 @@ std::string seal(tree::Forest& forest, const Contents& contents) {
   ByteWriter to(bytes);
   contents.snapshot.encode(to);
   to.varint(contents.epoch).fixed(contents.nonce).fixed(contents.checksum);
-  if (const TokenOrigin& origin = contents.origin;
-      admits(forest.log.version(), NewForm::kKeptSnapshots) || origin.is_lasting) {
-    to.varint(contents.snapshot.commit_time).varint(origin.is_lasting);
+  if (admits(forest.log.version(), NewForm::kKeptSnapshots)) {
+    to.varint(contents.snapshot.commit_time);
+  }
+  if (admits(forest.log.version(), NewForm::kTokenOrigins)) {
+    const TokenOrigin& origin = contents.origin;
+    to.varint(origin.is_lasting);
     origin.is_lasting ? to.varint(origin.owner) : to.varint(origin.exported_at);
   }
   to.bytes(authenticate(bytes, key, kCodeBytes));
@@ -161,8 +164,8 @@ std::string with_origin(tree::Forest& forest, std::string_view token, const Toke
   return seal(forest, contents);
 }
 
-TxnId horizon_of(tree::Forest& forest, std::string_view token) {
-  return unseal(forest, token).snapshot.horizon();
+Snapshot snapshot_of(tree::Forest& forest, std::string_view token) {
+  return unseal(forest, token).snapshot;
 }
 
 bool looks_like_token(std::string_view text) { return text.starts_with(kTokenPrefix); }

@@ -25,7 +25,7 @@ void replace_token_key(Store& store);
 // The same on every node of one cluster, and on no other. It gives nothing of the key away.
 std::uint64_t cluster_number(tree::Forest& forest);
 
-// How a token came to be. One of an earlier release reads as an export of long ago.
+// How a token came to be. One from before cluster version 7 has none, which reads as all zero.
 struct TokenOrigin {
   bool is_lasting = false;       // It is of a kept snapshot, or of the history.
   std::uint32_t owner = 0;       // The role that kept it.
@@ -38,7 +38,7 @@ std::string make_token(tree::Forest& forest, const Snapshot& snapshot);
 // These throw 22023 for a token that is mangled or from another cluster. They never wait.
 TokenOrigin origin_of(tree::Forest& forest, std::string_view token);
 std::string with_origin(tree::Forest& forest, std::string_view token, const TokenOrigin& origin);
-TxnId horizon_of(tree::Forest& forest, std::string_view token);
+Snapshot snapshot_of(tree::Forest& forest, std::string_view token);
 
 // Throws 22023 for a token that is mangled, from another cluster, or from log that was given up.
 // Waits for this node to have the log that would show that, for 30 s at most, and then throws

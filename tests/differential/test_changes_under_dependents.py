@@ -129,7 +129,8 @@ def run_case(case: Case, postgres: Session, baton: Session, nodes: list[Node]) -
             assert outcome == ask(postgres, change), change
         compare(case, postgres, baton, nodes)
         for node in nodes:
-            lost_policy = ["40001"] if "POLICY" in case.script and "CASCADE" in change else []
+            changes_policy = "POLICY" in case.script and re.search("CASCADE|OR REPLACE", change)
+            lost_policy = ["40001"] if changes_policy else []
             assert ask(node.older, READ) in [node.before, *lost_policy], "an older reader"
         if case.is_table:
             written = try_out(nodes[0].older, WRITES[0], "ROLLBACK TO s")

@@ -150,7 +150,7 @@ def test_a_restore_to_a_time_has_those_of_that_moment(archived, vault, restore):
 
 
 def test_tokens_pass_between_releases_and_a_left_over_one_cannot_write(start_cluster, build):
-    """A token of 0.6.0 does not say when it was exported, so it stands for an old one."""
+    """Before cluster version 7 a token does not say where it came from."""
     def write_through(token):
         with cluster.connect() as session:
             session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
@@ -160,19 +160,21 @@ def test_tokens_pass_between_releases_and_a_left_over_one_cannot_write(start_clu
     cluster = start_cluster(program="baton-0.6.0")
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n; CREATE ROLE reader")
     old_tokens = keep(cluster, "old"), cluster.rows("SELECT pg_export_snapshot()")[0][0]
+    cluster.psql("UPDATE t SET n = 3")
     change_program(cluster, build / "baton")
     for token in ("old", *old_tokens):
         assert rows_in(cluster, token) == [(1,)]
         with pytest.raises(errors.ReadOnlySqlTransaction):
             write_through(token)
-    with cluster.connect() as session, pytest.raises(errors.InsufficientPrivilege):
-        session.execute("SET ROLE reader")
-        import_snapshot(session, "old")
+    for token in ("old", old_tokens[0]):
+        with cluster.connect() as session, pytest.raises(errors.InsufficientPrivilege):
+            session.execute("SET ROLE reader")
+            import_snapshot(session, token)
 
     new_tokens = keep(cluster, "new"), cluster.rows("SELECT pg_export_snapshot()")[0][0]
     change_program(cluster, build / "baton-0.6.0")
     for token in ("new", *new_tokens):
-        assert rows_in(cluster, token) == [(1,)]
+        assert rows_in(cluster, token) == [(3,)]
 
 
 def test_they_and_their_roles_wait_for_cluster_version_6(start_cluster, build, baton):

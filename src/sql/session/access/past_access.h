@@ -35,7 +35,7 @@ class PastAccess {
   std::string token_;
   txn::TokenOrigin origin_;
   catalog::Oid importer_;
-  bool goes_back_;
+  bool goes_back_ = false;
 };
 
 // The token of a snapshot that is kept by that role or, with none, is of the history.
