@@ -6,7 +6,7 @@
 
 **Cause.** Only the policies' own text was compared with today's.
 
-**Fix.** The functions and views that they reach are compared too, and a difference gives 40001.
+**Fix.** The functions and views that they reach are compared too, and a difference gives 40001. So does a new function under the name of one that was renamed.
 
 **Test.** `session/rights_in_the_past.case`.
 

@@ -222,7 +222,15 @@ bool policies_decide_as_before(const Table& table, const Catalog& snapshot, cons
     return seen.kind != TableKind::kView || (now ? now->view_sql == seen.view_sql : is_dropped);
   };
   return all_under(std::move(used), snapshot, keeps_view, [&](const Routine& seen) {
-    return runs_as_before(seen, newest) || (is_dropped && newest.find_routine(seen.oid) == nullptr);
+    const Routine* now = newest.find_routine(seen.oid);
+    if (now == nullptr) {
+      return is_dropped;
+    }
+    // A body that calls it by name would now call the one that has taken that.
+    const auto is_new = [&](const Routine* other) { return !snapshot.find_routine(other->oid); };
+    const bool has_moved = now->name != seen.name || now->schema != seen.schema;
+    return runs_as_before(seen, newest) &&
+           !(has_moved && std::ranges::any_of(newest.routines_named(seen.name), is_new));
   });
 }
 

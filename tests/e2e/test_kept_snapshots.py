@@ -177,6 +177,21 @@ def test_tokens_pass_between_releases_and_a_left_over_one_cannot_write(start_clu
         assert rows_in(cluster, token) == [(3,)]
 
 
+def test_a_policy_changes_when_a_function_takes_the_name_of_one_that_it_calls(standalone):
+    helper = "CREATE FUNCTION helper() RETURNS bool STABLE LANGUAGE sql AS 'SELECT {}'"
+    standalone.psql(f"""
+        CREATE ROLE reader IN ROLE pg_read_history; {helper.format("true")};
+        CREATE FUNCTION may_see() RETURNS bool STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN helper(); END';
+        CREATE TABLE t AS SELECT 1 AS n; GRANT SELECT ON t TO reader;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (may_see())""")
+    keep(standalone, "lax")
+    standalone.psql(f"ALTER FUNCTION helper RENAME TO retired; {helper.format('false')}")
+    with standalone.connect() as session, pytest.raises(errors.SerializationFailure):
+        session.execute("SET ROLE reader")
+        session.execute("SELECT * FROM baton_rows_at(NULL::t, 'lax')")
+
+
 def test_they_and_their_roles_wait_for_cluster_version_6(start_cluster, build, baton):
     cluster = start_cluster(program="baton-0.5.0")
     for node in range(3):
