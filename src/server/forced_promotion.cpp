@@ -32,8 +32,8 @@ std::vector<NodeStatus> await_nodes(const Config& config, const RegistryContents
   }
 }
 
-// The record to force, or nothing if the region is in charge and has missed no promotion. One that
-// takes writes without a lease has been forced or reopened already, or has never had one.
+// The record to force, or nothing if the region is in charge and has missed no promotion. Only the
+// partner's record shows that: a region with no lease takes writes whatever it has missed.
 std::optional<Record> record_to_force(const Config& config, const RegistryContents& contents) {
   const Record& own = contents.state.record;
   if (own.region.part == Part::kStandby) {
@@ -47,12 +47,12 @@ std::optional<Record> record_to_force(const Config& config, const RegistryConten
     if (region.part == Part::kStandby && region.turn <= own.region.turn) {
       return std::nullopt;
     }
-    if (region.part != Part::kStandby && is_superseded(own.region, rival)) {
-      return stood_down(own, rival);
+    if (region.part != Part::kStandby) {
+      return is_superseded(own.region, rival) ? std::optional(stood_down(own, rival))
+                                              : std::nullopt;
     }
   }
-  const bool goes_on = !own.region.is_leased && takes_writes(status_of_primary(config, contents));
-  return goes_on ? std::nullopt : std::optional(own);
+  return own;
 }
 
 Record record_after_forcing(const Config& config, const RegistryContents& contents,

@@ -74,6 +74,20 @@ def test_the_old_region_is_forced_past_all_that_the_other_gave(regions, baton,  
     check_equal(east, west)
 
 
+def test_so_is_one_that_has_gone_on_without_a_lease(regions, baton):  # noqa: F811
+    east, west = regions
+    check_equal(east, west)
+    with contextlib.ExitStack() as lost:
+        with cut_off(east):
+            promote(baton, west, "--force")
+            given = add_row(west)
+            west.kill(0, 1, 2)
+            lost.enter_context(without_etcd(west))
+        baton("reopen", "--dir", east.folder)
+        promote(baton, east, "--force")
+        assert add_row(east) > given
+
+
 def test_a_log_that_was_given_up_does_not_win_by_its_higher_epoch(regions, baton):  # noqa: F811
     east, west = regions
     check_equal(east, west)

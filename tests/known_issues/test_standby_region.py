@@ -7,12 +7,32 @@ import subprocess
 import time
 
 import psycopg
-from etcd_faults import Detour
+from etcd_faults import Detour, Etcd
 from expected import bug, known_issue
-from harness import wait_until
+from harness import paused, wait_until
 from test_forced_regions import lose_two_disks, start_nodes
 from test_standby import (add_row, check_equal, fresh_rows, pair_with, promote,  # noqa: F401
                           regions, without_etcd)
+
+
+@known_issue("If a promoted region's etcd is restored from before its promotion, the old region "
+             "can take a lease there, and write beside it for that long")
+def test_a_restored_etcd_reopens_no_old_region(cluster, pair_with, baton):  # noqa: F811
+    east, west = cluster, pair_with(cluster, lease="10s")
+    etcd = Etcd(west)
+    etcd.back_up()
+    east.kill(0, 1, 2)
+    promote(baton, west, "--force")
+    with contextlib.ExitStack() as slow:  # So that they object too late.
+        for node in west.status():
+            slow.enter_context(paused(node["pid"]))
+        etcd.restore()
+        start_nodes(east)
+        wait_until(lambda: all(node["hears_partner"] for node in east.status()), "it is read")
+        end = time.monotonic() + 60
+        with bug():
+            while time.monotonic() < end:
+                assert not east.with_role("primary")
 
 
 @known_issue("If a region in charge is forced though its standby was never promoted, and the "
