@@ -41,15 +41,20 @@ void refuse_if_full(const Core& core) {
 }
 
 // Voters with no room for another file can save only what fits in the present one. A primary whose
-// log went further would step down, and then no node would answer. The margin is for cleanup.
-void refuse_beyond_voters_file(const Core& core, std::uint64_t more_bytes) {
+// log went further would step down, and then no node would answer. A change leaves room for its
+// own rollback, and for cleanup. A small one leaves little, since it may be the drop that helps.
+void refuse_beyond_voters_file(Core& core, TxnId writer) {
   const pages::Room& room = core.forest.pool.room();
   const std::uint64_t segment_bytes = core.options.storage.log_segment_bytes;
   if (!room.are_full(pages::Room::Peers::kVoters) || room.has_a_voter_free(segment_bytes))
       [[likely]] {
     return;
   }
-  const Lsn end = core.log.appended() + more_bytes + segment_bytes / 16;
+  std::map<TxnId, VersionSpan> writers;
+  core.participants.list_writers(0, writers);
+  const std::uint64_t undo_bytes = writers[writer].undo_log_bytes;
+  const Lsn end = core.log.appended() + undo_bytes +
+                  std::min(segment_bytes / 128 + 16 * undo_bytes, segment_bytes / 16);
   if (raw(end) / segment_bytes != raw(core.log.saved()) / segment_bytes) {
     throw SqlError(sqlstate::kDiskFull,
                    "could not write: the synchronous replicas' disks have no room for more log")
@@ -60,7 +65,7 @@ void refuse_beyond_voters_file(const Core& core, std::uint64_t more_bytes) {
 }  // namespace
 
 // The catalog stays open, so that tables and replication slots can be dropped.
-void require_room(const Core& core, TreeId tree, TxnId writer) {
+void require_room(Core& core, TreeId tree, TxnId writer) {
   runtime::check_may_be_delayed();
   if (raw(tree) > tree::kFixedTrees && core.order.leading()) {
     using Holds = pages::Room::Holds;
@@ -69,7 +74,7 @@ void require_room(const Core& core, TreeId tree, TxnId writer) {
       refuse_if_full(core);
     } while (core.forest.pool.room().pause_if_due());
   } else if (tree == kCatalogTree && core.order.leading()) {
-    refuse_beyond_voters_file(core, core.forest.pool.room().rollback_bytes());
+    refuse_beyond_voters_file(core, writer);
   }
   core.log.await_allowance();
   while (core.holds_on_writers.load(std::memory_order_relaxed) != 0) [[unlikely]] {
@@ -94,7 +99,7 @@ Lsn commit_schema_change(Core& core, const Commit& commit) {
   bool holds_writers = false;
   const absl::Cleanup lets_them_go = [&] { core.holds_on_writers -= holds_writers ? 1 : 0; };
   while (true) {
-    refuse_beyond_voters_file(core, 0);
+    refuse_beyond_voters_file(core, commit.id);
     if (const auto segment = segment_of(log.durable());
         segment == segment_of(log.appended() + margin)) {
       schedule_point("commit.found_room");

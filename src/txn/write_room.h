@@ -11,7 +11,7 @@ struct Core;
 
 // Waits, interruptibly, while disks or replicas are behind. Throws SqlError (53100 or 53400) while
 // writes are refused. `writer` is zero before a transaction's first change. Hold no latch.
-void require_room(const Core& core, TreeId tree, TxnId writer);
+void require_room(Core& core, TreeId tree, TxnId writer);
 
 bool refuses_writes(const Core& core);
 

@@ -93,15 +93,18 @@ def test_with_nowhere_to_save_them_writes_are_refused_and_reads_go_on(start_clus
 @each_device(but=["data", "log"])
 def test_a_schema_change_whose_log_the_voters_cannot_store_is_refused(start_cluster):
     cluster = start_cluster(replicas=1)
-    cluster.psql("CREATE TABLE marks (n int)")
+    cluster.psql("CREATE TABLE marks (n int); CREATE TABLE unwanted ()")
     folder = move_to_small_disk(cluster, 1)
     define = "CREATE OR REPLACE FUNCTION f() RETURNS text LANGUAGE sql AS $$ SELECT '{}' $$"
-    with cluster.connect(0) as session:
+    cluster.psql("CREATE TABLE busy AS SELECT md5(n::text) FROM generate_series(1, 30000) n")
+    with cluster.connect(0) as session, cluster.connect(0) as job:
+        job.execute("BEGIN; DELETE FROM busy")  # Its rollback is no reason to refuse a drop.
         with filled(folder, leave=0):
             wait_until(lambda: is_refused(session), "writes are refused")
             with pytest.raises(psycopg.errors.DiskFull):
                 for _ in range(2000):
                     session.execute(define.format(os.urandom(25_000).hex()))
             assert session.execute("SELECT length(f())").fetchone() == (50_000,)
+            session.execute("DROP TABLE unwanted")
         wait_until(lambda: not is_refused(session), "writes are taken")
         session.execute(define.format("with room"))
