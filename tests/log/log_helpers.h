@@ -79,10 +79,13 @@ inline void change_version(SimDisk& disk, const std::string& file, int by) {
 template <typename Condition>
 bool eventually(Condition condition) {
   const Deadline deadline = after(std::chrono::seconds(60));
-  while (!condition() && Clock::now() < deadline) {
+  while (!condition()) {
+    if (Clock::now() >= deadline) {
+      return false;
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  return condition();
+  return true;
 }
 
 inline auto throws_state(SqlState state) {
