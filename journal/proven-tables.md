@@ -62,6 +62,11 @@ and the stop comes when the stream has passed that look, so that a dropped table
   The first fix missed that the old stream's last confirmation can come late, which failed 18 of 100 runs on a loaded machine.
 - Noting this side's shape again when a verdict was stored used the comparison's older catalog. A streamed `TRUNCATE` in between would have made the table unproven for ever.
 - "All columns' rows were rewritten" is the only trace of an attach and detach on PostgreSQL. It also fired for a plain detach, so it counts only where a publication goes through roots.
+- A tester (a model) found ten faults in the first version, within half an hour. Equal rows proved a new generated column, though its formula differed, and a composite type whose fields had changed places: a comparison says nothing of later rows, so that is a stop again.
+  The slot was made under the subscription's lock while PostgreSQL's writers waited for this very subscriber, which froze them all. Such a subscriber now makes it without the lock, and tries again if the stream has passed it.
+  A table that left while `copy_again` was pending was forgotten with its rows, and later copied onto them. The comparison minded spellings that the stream takes, as of `json`. A wider column counted as narrower.
+  A partition that was detached and stayed a partition was missed, so its root is now kept. And the stop for a new partition came before that for a dropped one, which its cure then hid.
+  A `TRUNCATE` that the publication holds back, and a partition only here that left the publication, stopped it needlessly.
 
 ## What it costs
 

@@ -113,6 +113,12 @@ struct SourceLook {
     bool is_published = false;  // Under its own name.
   };
 
+  // The topmost table above one that is present, or that itself.
+  catalog::Oid root_of(catalog::Oid table) const {
+    const catalog::Oid parent = present.at(table).part.parent;
+    return parent == catalog::kNoOid ? table : root_of(parent);
+  }
+
   // Whether the publisher sends a catalog::SourceChange for all that a later look could show.
   bool is_marked = false;
   Lsn position{};                            // It shows the commits up to here.

@@ -218,7 +218,8 @@ def test_a_conversion_by_the_time_zone_here_is_compared(standalone, source, zone
     catch_up(standalone, source)
     for side, own in (standalone, zone), (source, "UTC"):
         side.psql(f"SET TimeZone = '{own}'; ALTER TABLE t ALTER at TYPE timestamptz")
-    assert (stop_of(standalone, source) is None) == is_equal
+    stop = stop_of(standalone, source)
+    assert stop is None if is_equal else " here" in stop and "has found other rows" in stop
     assert standalone.rows(COMPARE) == [(is_equal,)]
 
 
@@ -248,7 +249,8 @@ def test_the_same_formulas_stop_nothing(standalone, source):
 def test_it_can_be_compared_after_a_change_of_type(standalone, source, here, is_equal):
     standalone.psql(f"ALTER TABLE t ALTER n TYPE bigint USING {here}")
     source.psql("ALTER TABLE t ALTER n TYPE bigint USING n * 100;" + INSERT)
-    assert stop_of(standalone, source) or is_equal
+    proves_itself = is_equal and isinstance(source, publishers.Postgres)
+    assert (stop_of(standalone, source) is None) == proves_itself
     assert standalone.rows(COMPARE) == [(is_equal,)]
     assert (stop_of(standalone, source) is None) == is_equal
 

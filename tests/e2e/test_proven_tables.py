@@ -1,5 +1,7 @@
 """A change that is not known to be safe has its table compared, and only a difference stops it."""
 
+import threading
+
 import publishers
 import pytest
 import test_subscriptions
@@ -72,6 +74,122 @@ def test_a_partition_that_goes_there_must_go_here(standalone, publisher, change,
     assert standalone.rows("SELECT count(*) FROM low") == [(2,)]
     standalone.psql(change)
     assert_equal(standalone, publisher)
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE t DETACH PARTITION low",
+    "ALTER TABLE t DETACH PARTITION low; ALTER TABLE archive ATTACH PARTITION low DEFAULT"],
+    ids=["detached", "archived"])
+def test_a_partition_that_stays_one_must_go_here_too(standalone, publisher, change):
+    nested = PARTITION("low", 0, 10).replace(";", " PARTITION BY RANGE (id);")
+    follow(standalone, publisher, ROOT + ROOT.replace(" t ", " archive ") + nested
+           + PARTITION("high", 10, 20) + "CREATE TABLE leaf PARTITION OF low DEFAULT;")
+    publisher.psql(f"BEGIN; {change}; COMMIT")
+    assert_stops(standalone, publisher, '"public.leaf" has been detached')
+    standalone.psql(change)
+    assert_equal(standalone, publisher)
+
+
+def test_a_drop_is_told_before_the_refresh_that_would_hide_it(standalone, publisher):
+    follow(standalone, publisher, PARTITIONED)
+    publisher.psql(f"BEGIN; {LOAD} {ATTACH} DROP TABLE low; COMMIT")
+    assert_stops(standalone, publisher, '"public.low" has been dropped')
+
+
+def test_a_new_partitions_first_row_hides_no_drop(standalone, publisher):
+    follow(standalone, publisher, PARTITIONED)
+    standalone.psql(PARTITION("next", 20, 30))
+    publisher.psql(f"""BEGIN; {PARTITION("next", 20, 30)} INSERT INTO t VALUES (21, 1);
+                       DROP TABLE low; COMMIT""")
+    named = f"""{STATE} WHERE error_message LIKE '%"public.low" has been dropped%'"""
+    wait_until(lambda: standalone.rows(named), "the stop names the dropped one")
+
+
+def test_equal_rows_do_not_prove_other_fields(standalone, postgres):
+    follow(standalone, postgres, "CREATE TYPE c AS (a int, b int); CREATE TABLE t (n c);", rows="")
+    postgres.psql("ALTER TYPE c DROP ATTRIBUTE a, ADD ATTRIBUTE a bigint")
+    assert_stops(standalone, postgres, "the fields of a composite type")
+
+
+def test_a_truncate_that_is_held_back_stops_nothing(standalone, postgres):
+    follow(standalone, postgres, PLAIN, "TABLE t WITH (publish = 'insert')")
+    postgres.psql("TRUNCATE t")
+    assert stop_of(standalone, postgres) is None
+
+
+def test_a_partition_only_here_may_leave_the_publication(standalone, publisher):
+    follow(standalone, publisher, PLAIN,
+           own=ROOT.replace(" t ", " whole ") + "CREATE TABLE t PARTITION OF whole DEFAULT")
+    publisher.psql("ALTER PUBLICATION p DROP TABLE t")
+    assert stop_of(standalone, publisher) is None
+
+
+def test_the_subscriber_may_replace_its_own_partition_between_rows(standalone, publisher):
+    follow(standalone, publisher, PARTITIONED, AS_ROOT, own=ROOT + PARTITION("wide", 0, 100),
+           rows="")
+    standalone.psql("DROP TABLE wide;" + PARTITION("slim", 0, 9))
+    catch_up(standalone, publisher)
+    publisher.psql("INSERT INTO t VALUES (1, 1)")
+    assert stop_of(standalone, publisher) is None
+
+
+def test_no_copy_is_made_onto_rows_that_copy_again_kept(standalone, publisher):
+    follow(standalone, publisher, "CREATE TABLE t (id int, n int);")
+    standalone.psql(f"{DISABLE}; {REFRESH} WITH (copy_again = 't')")
+    publisher.psql("ALTER PUBLICATION p DROP TABLE t")
+    standalone.psql(ENABLE)
+    catch_up(standalone, publisher)
+    publisher.psql("ALTER PUBLICATION p ADD TABLE t")
+    standalone.psql(REFRESH)
+    assert_cured_by_a_copy(standalone, publisher)
+
+
+def test_equal_rows_do_not_prove_a_new_formula(standalone, postgres):
+    follow(standalone, postgres, PLAIN, rows="")
+    standalone.psql("ALTER TABLE t ADD c int")
+    postgres.psql("ALTER TABLE t ADD c int GENERATED ALWAYS AS (n * 3) STORED")
+    assert_stops(standalone, postgres, 'generated column "c" has been added')
+
+
+def test_other_types_that_lose_nothing_stop_nothing(standalone, publisher):
+    table = "CREATE TABLE t (id int PRIMARY KEY, at {}, doc {});".format
+    follow(standalone, publisher, table("text", "json"), own=table("timestamptz", "jsonb"),
+           rows="""INSERT INTO t VALUES (1, '2027-01-01T12:00Z', '{"a":1}');""")
+    assert standalone.rows(COMPARE) == [(False,)]
+
+
+def test_a_wider_column_has_no_copy_compared(standalone, publisher):
+    table = "CREATE TABLE t (id numeric({}) PRIMARY KEY, n varchar({}));".format
+    follow(standalone, publisher, table("8, 1", 10),
+           own=table("9, 2", 20) + "INSERT INTO t VALUES (2, 'own')")
+    assert standalone.rows("SELECT count(*) FROM t") == [(3,)]
+
+
+def test_a_comparison_holds_up_no_commit_that_waits_for_the_subscriber(standalone, postgres):
+    follow(standalone, postgres, PLAIN)
+    postgres.psql("ALTER SYSTEM SET synchronous_standby_names = 's'; SELECT pg_reload_conf()")
+    wait_until(lambda: postgres.rows("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"),
+               "it is the synchronous standby")
+    done = threading.Event()
+
+    def write(key):
+        with postgres.connect() as session:
+            while not done.is_set():
+                session.execute(f"UPDATE t SET n = n + 1 WHERE id = {key}; SELECT pg_sleep(0.01)")
+
+    writers = [threading.Thread(target=write, args=(key,), daemon=True) for key in (1, 11)]
+    for writer in writers:
+        writer.start()
+    try:
+        standalone.psql("ALTER TABLE t SET (row_order = insertion)")
+        (start,), = standalone.rows("SELECT sum(n) FROM t")
+        wait_until(lambda: standalone.rows(f"SELECT FROM t HAVING sum(n) > {start + 200}"),
+                   "commits go on")
+    finally:
+        done.set()
+    for writer in writers:
+        writer.join()
+    assert_equal(standalone, postgres)
 
 
 def test_a_comparison_lists_a_table_that_is_no_longer_published(standalone, publisher):

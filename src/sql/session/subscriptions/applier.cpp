@@ -175,7 +175,7 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
     relation.start = start_of(*table);
   }
   if (!relation.is_listed && commit_ >= progress_.listed) [[unlikely]] {
-    throw table_has_joined(relation.remote.schema, relation.remote.name);
+    throw sources_.roster().stop_for_joined(relation.remote.schema, relation.remote.name);
   }
   if (!relation.start && commit_ < history_.known_from) [[unlikely]] {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,

@@ -42,6 +42,17 @@ bool is_packed_form_of(const std::optional<std::string>& text, std::string_view 
 
 }  // namespace
 
+std::map<catalog::ColumnPosition, std::string> find_usurpers(const catalog::Table& table,
+                                                             const stream::TableSource& source) {
+  std::map<catalog::ColumnPosition, std::string> usurpers;
+  for (const catalog::ColumnPosition position : table.live_columns()) {
+    if (const std::string& name = table.columns[position].name; source.feeds_another(table, name)) {
+      usurpers[position] = name;
+    }
+  }
+  return usurpers;
+}
+
 Fingerprint& ColumnSources::kept() const {
   CHECK(fingerprint_ != nullptr, "table {} has no fingerprint to judge its columns by", table_.oid);
   return *fingerprint_;
@@ -172,13 +183,8 @@ void ColumnSources::follow_own_names() {
   if (!stream::can_store_standing(session_.env().transaction)) {
     return;
   }
-  const auto before = std::exchange(kept().usurpers, {});
-  for (const catalog::ColumnPosition position : table_.live_columns()) {
-    const std::string& name = table_.columns[position].name;
-    if (!source_.feeds_another(table_, name)) {
-      continue;
-    }
-    kept().usurpers[position] = name;
+  const auto before = std::exchange(kept().usurpers, find_usurpers(table_, source_));
+  for (const auto& [position, name] : kept().usurpers) {
     if (!before.contains(position) || before.at(position) != name) {
       kept().unprove(fmt::format(R"(another column has taken the name "{}" here)", name));
     }

@@ -8,6 +8,10 @@
 
 namespace baton::sql::subscriptions {
 
+// For Fingerprint::usurpers.
+std::map<catalog::ColumnPosition, std::string> find_usurpers(const catalog::Table& table,
+                                                             const stream::TableSource& source);
+
 // These throw 55000 if a name has passed to another column on one side only, and Doubt if a column
 // would be computed otherwise here.
 class ColumnSources {

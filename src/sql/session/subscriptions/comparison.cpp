@@ -6,6 +6,7 @@
 #include "catalog/partitions.h"
 #include "catalog/row_reader.h"
 #include "sql/session/subscriptions/doubts.h"
+#include "sql/session/subscriptions/narrowing.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
 #include "stream/remote_members.h"
 #include "txn/scan.h"
@@ -16,6 +17,17 @@ namespace baton::sql::subscriptions {
 namespace {
 
 constexpr Duration kPauseWhileHeld = std::chrono::milliseconds(20);
+
+// Whether PostgreSQL's commits may wait for a stream with this connection's name.
+bool may_wait_for_subscriber(stream::Publisher& publisher) {
+  return !publisher.is_baton() &&
+         publisher.query_row(
+             "SELECT strpos(names, '*') > 0 OR lower(current_setting('application_name')) = ANY "
+             "(regexp_split_to_array(names, '[ ,()]+')) OR strpos(names, '\"' || "
+             "lower(current_setting('application_name')) || '\"') > 0 "
+             "FROM lower(current_setting('synchronous_standby_names')) names",
+             1)[0] == "t";
+}
 
 // Of a set of rows, in any order.
 struct RowsDigest {
@@ -77,8 +89,12 @@ class RowHasher {
 class TableDigests {
  public:
   TableDigests(const catalog::Subscription& subscription, const catalog::Catalog& catalog,
-               const txn::View& view, const stream::SnapshotSlot& slot)
-      : subscription_(subscription), catalog_(catalog), view_(view), slot_(slot) {}
+               const txn::View& view, const stream::SnapshotSlot& slot, bool minds_spelling)
+      : subscription_(subscription),
+        catalog_(catalog),
+        view_(view),
+        slot_(slot),
+        minds_spelling_(minds_spelling) {}
 
   std::map<Oid, ComparedTable>& tables() { return tables_; }
 
@@ -151,14 +167,22 @@ class TableDigests {
     publisher.query("COMMIT");
   }
 
-  // Reading may round a value, and then it is not the publisher's.
-  static types::Value as_ours(types::Value text, ComparedTable& each, std::size_t column,
-                              types::Context& context) {
+  // Reading may round a value, and then it is not the publisher's. A proof takes whatever the
+  // stream would.
+  types::Value as_ours(types::Value text, ComparedTable& each, std::size_t column,
+                       types::Context& context) const {
     if (text.is_null()) {
       return text;
     }
     const types::Type type = each.table->columns[each.positions[column]].type;
     const types::Value value = types::from_text(text.as_bytes(), type, context);
+    if (const types::Type theirs = each.their_types[column]; !minds_spelling_) {
+      if (may_narrow(type, theirs) &&
+          is_narrowed(text.as_bytes(), value, type.id, theirs.id, context)) {
+        each.has_misfits = true;
+      }
+      return value;
+    }
     const bool is_only_padded =
         type.id == types::TypeId::kBpchar && types::without_padding(value) == text.as_bytes();
     if (!is_only_padded &&
@@ -191,6 +215,7 @@ class TableDigests {
   const catalog::Catalog& catalog_;
   const txn::View& view_;
   const stream::SnapshotSlot& slot_;
+  const bool minds_spelling_;
   std::map<Oid, ComparedTable> tables_;
 };
 
@@ -222,7 +247,7 @@ std::map<Oid, Comparison::Verdict> Comparison::run(absl::FunctionRef<bool(Oid)> 
       SubscriberSession::find_target(*catalog_, remote.schema, remote.name);
     }
   }
-  TableDigests digests(subscription_, *catalog_, view_, slot_);
+  TableDigests digests(subscription_, *catalog_, view_, slot_, purpose_ == Purpose::kOperator);
   const std::vector<ReadingJob> jobs = digests.plan(stream::Publisher(route), wanted);
   run_readers(engine_, subscription_, route, jobs,
               purpose_ == Purpose::kProof ? kReadersForAProof : SIZE_MAX);
@@ -262,13 +287,24 @@ void Comparison::lock_unheld() {
 
 // The lock keeps the subscription from passing the position before it is known. PostgreSQL makes a
 // slot only once its open transactions have ended, so a proof first waits for those without it.
+// Where those transactions wait for this subscription, the slot is made without the lock, and
+// serves only if the stream has not passed it meanwhile.
 txn::View Comparison::take_snapshots() {
-  if (purpose_ == Purpose::kProof) {
+  const bool must_flow = purpose_ == Purpose::kProof && may_wait_for_subscriber(publisher_);
+  if (must_flow) {
+    slot_ = stream::create_snapshot_slot(publisher_);
+  } else if (purpose_ == Purpose::kProof) {
     stream::position_after_earlier_writers(publisher_);
   }
   lock_unheld();
   require_following(transaction_.newest_view());
-  slot_ = stream::create_snapshot_slot(publisher_);
+  if (!must_flow) {
+    slot_ = stream::create_snapshot_slot(publisher_);
+  } else if (stream::read_progress(transaction_.newest_view(), subscription_).applied >
+             slot_.position) {
+    throw SqlError(sqlstate::kObjectInUse,
+                   "it is a synchronous standby, and needs a moment without commits");
+  }
   const absl::Cleanup release = [&] { hold_at({}); };
   hold_at(slot_.position);
   transaction_.commit();

@@ -1,5 +1,6 @@
 #include "sql/session/subscriptions/fingerprint.h"
 
+#include "catalog/partitions.h"
 #include "sql/session/subscriptions/counterparts.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/fingerprint_format.h"
@@ -44,7 +45,8 @@ Origin origin_at(const stream::SourceLook& look, const catalog::Catalog& catalog
   }
   Fingerprint fingerprint{
       .since = look.position, .is_marked = look.is_marked, .look = found->second};
-  fingerprint.was_partition_there = look.present.at(source.remote).part.parent != catalog::kNoOid;
+  fingerprint.roots = {look.root_of(source.remote),
+                       catalog::lineage_of(catalog, table).back()->oid};
   fingerprint.last_known_column = fingerprint.look.last_column;
   note_own_side(fingerprint, catalog, table);
   for (const catalog::ColumnPosition position : table.live_columns()) {

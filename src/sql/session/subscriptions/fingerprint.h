@@ -109,7 +109,7 @@ struct Fingerprint {
   Lsn narrowed_at{};
   catalog::ChangeKinds kinds_before = 0;
   // These are stored from cluster version 7.
-  bool was_partition_there = false;
+  std::pair<Oid, Oid> roots;        // The topmost tables above it, or itself, there and here.
   std::map<Oid, TreeId> own_trees;  // Of the table and its partitions, when they were last seen.
   // Our columns that have the name under which another was fed.
   std::map<catalog::ColumnPosition, std::string> usurpers;

@@ -129,7 +129,7 @@ std::string encode_fingerprint(Fingerprint fingerprint, bool has_later_fields) {
   put_field(out, all.fingerprint.window.counted);
   put_field(out, all.fingerprint.own_types);
   if (has_later_fields) {
-    put_field(out, all.fingerprint.was_partition_there);
+    put_field(out, all.fingerprint.roots);
     put_field(out, all.fingerprint.own_trees);
     put_field(out, all.fingerprint.usurpers);
   }
@@ -151,7 +151,7 @@ Fingerprint decode_fingerprint(std::string_view bytes) {
     take_field(in, all.fingerprint.own_types);
   }
   if (!in.done()) {
-    take_field(in, all.fingerprint.was_partition_there);
+    take_field(in, all.fingerprint.roots);
     take_field(in, all.fingerprint.own_trees);
     take_field(in, all.fingerprint.usurpers);
   }

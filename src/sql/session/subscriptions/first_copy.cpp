@@ -351,6 +351,7 @@ class CopyRound {
   }
 
   void replace() {
+    keeps_rows_ = true;
     SubscriberSession holder(session_.env().engine, subscription_);
     holder.describe("copying tables");
     holder.begin();
@@ -425,6 +426,9 @@ class CopyRound {
       if (table.oid == catalog::kNoOid) {
         stream::write_table_start(transaction, subscription_, oid, {});
         history.departures.erase(oid);
+        if (keeps_rows_) {  // So that no later copy is made onto them.
+          history.departures[oid] = {slot_.position, slot_.position};
+        }
       }
     }
     stream::write_history(transaction, subscription_, history);
@@ -438,6 +442,7 @@ class CopyRound {
   const std::set<Oid> oids_;
   std::map<Oid, TableCopy> tables_;
   stream::SnapshotSlot slot_;
+  bool keeps_rows_ = false;
 };
 
 // A table with no rows to keep gets a first copy, which may be split among readers.

@@ -17,12 +17,21 @@ bool is_built_in_as(TypeId type, types::Category category) {
   return info != nullptr && types::type_info(beneath_array(type)).category == category;
 }
 
+// An interval's modifier is a set of fields. A numeric's ends with a signed scale of 11 bits.
+bool keeps_as_much(TypeId type, std::int32_t ours, std::int32_t theirs) {
+  if (theirs == -1 || type == TypeId::kInterval) {
+    return ours == theirs;
+  }
+  const auto scale = [](std::int32_t modifier) { return ((modifier - 4) & 0x7FF) ^ 0x400; };
+  return type == TypeId::kNumeric ? scale(ours) >= scale(theirs) : ours >= theirs;
+}
+
 }  // namespace
 
 bool may_narrow(types::Type ours, types::Type theirs) {
   const TypeId element = beneath_array(ours.id);
   if (ours.id == theirs.id) {
-    return ours.typmod != -1 && ours.typmod != theirs.typmod;
+    return ours.typmod != -1 && !keeps_as_much(element, ours.typmod, theirs.typmod);
   }
   return ours.typmod != -1 || element == TypeId::kFloat4 || element == TypeId::kFloat8 ||
          element == TypeId::kName || element == TypeId::kChar ||

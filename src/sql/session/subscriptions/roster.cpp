@@ -1,5 +1,6 @@
 #include "sql/session/subscriptions/roster.h"
 
+#include "catalog/partitions.h"
 #include "sql/session/subscriptions/shared_rows.h"
 
 namespace baton::sql::subscriptions {
@@ -33,18 +34,12 @@ bool asks_for_refresh(const SqlError& error) {
   return !error.is_raised && error.hint.find("... REFRESH PUBLICATION") != std::string::npos;
 }
 
-SqlError table_has_joined(const std::string& schema, const std::string& name) {
-  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                  R"(table "{}.{}" is published, but is not yet part of the subscription)", schema,
-                  name)
-      .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
-}
-
 // Where deletes are held back, rows are meant to stay here when they go there.
 void Roster::take(const stream::SourceLook& look, const std::map<Oid, Member>& members,
                   stream::Lookout& lookout) {
   const catalog::CatalogPtr catalog = session_.env().catalogs.newest_catalog();
-  std::map<Oid, Fate> gone;
+  const bool knows_roots = stream::can_store_standing(session_.env().transaction);
+  std::map<Oid, Oid> gone;
   for (const auto& [oid, member] : members) {
     const catalog::Table* table = catalog->find_table(oid);
     if (table == nullptr || member.remote == catalog::kNoOid ||
@@ -52,11 +47,12 @@ void Roster::take(const stream::SourceLook& look, const std::map<Oid, Member>& m
       continue;
     }
     if (const auto there = look.present.find(member.remote); there == look.present.end()) {
-      gone[oid] = Fate::kDropped;
+      gone[oid] = catalog::kNoOid;
     } else if (table->partition_of != catalog::kNoOid &&
-               there->second.part.parent == catalog::kNoOid &&
-               (member.was_partition_there || !there->second.is_published)) {
-      gone[oid] = Fate::kDetached;
+               (member.left_root != catalog::kNoOid ||
+                (!knows_roots && there->second.part.parent == catalog::kNoOid &&
+                 !there->second.is_published))) {
+      gone[oid] = catalog::lineage_of(*catalog, *table).back()->oid;
     }
   }
   std::optional<stream::TableLook::Part> joined = find_joined(look, members, *catalog, lookout);
@@ -70,11 +66,11 @@ void Roster::take(const stream::SourceLook& look, const std::map<Oid, Member>& m
   }
 }
 
-void Roster::require_gone_here(Oid table, Fate fate) {
+void Roster::require_gone_here(Oid table, Oid root) {
   const catalog::CatalogPtr catalog = session_.env().catalogs.newest_catalog();
   const catalog::Table* own = catalog->find_table(table);
-  const bool is_dropped = fate == Fate::kDropped;
-  if (own == nullptr || (!is_dropped && own->partition_of == catalog::kNoOid)) {
+  const bool is_dropped = root == catalog::kNoOid;
+  if (own == nullptr || (!is_dropped && catalog::lineage_of(*catalog, *own).back()->oid != root)) {
     return;
   }
   session_.begin();
@@ -89,15 +85,35 @@ void Roster::require_gone_here(Oid table, Fate fate) {
   }
 }
 
+SqlError Roster::stop_for_joined(const std::string& schema, const std::string& name) const {
+  SqlError error =
+      SqlError(sqlstate::kObjectNotInPrerequisiteState,
+               R"(table "{}.{}" is published, but is not yet part of the subscription)", schema,
+               name)
+          .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+  const catalog::CatalogPtr catalog = session_.env().catalogs.newest_catalog();
+  for (const auto& [oid, root] : gone_) {
+    if (const catalog::Table* table = catalog->find_table(oid)) {
+      error.message +=
+          fmt::format(R"(, and "{}.{}" has been {} there)", catalog->schema_name(table->schema),
+                      table->name, root == catalog::kNoOid ? "dropped" : "detached");
+      error.detail =
+          "A refresh leaves the rows of such a table here. Once the subscription has "
+          "caught up, drop or detach it here too.";
+    }
+  }
+  return error;
+}
+
 void Roster::settle(Lsn position) {
   if (!end_ || *end_ > position) [[likely]] {
     return;
   }
-  if (joined_) {
-    throw table_has_joined(joined_->schema, joined_->name);
+  for (const auto& [table, root] : gone_) {  // First, since a refresh would give them up.
+    require_gone_here(table, root);
   }
-  for (const auto& [table, fate] : gone_) {
-    require_gone_here(table, fate);
+  if (joined_) {
+    throw stop_for_joined(joined_->schema, joined_->name);
   }
   end_.reset();
 }

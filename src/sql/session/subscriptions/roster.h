@@ -13,8 +13,8 @@ namespace baton::sql::subscriptions {
 class Roster {
  public:
   struct Member {
-    Oid remote = catalog::kNoOid;  // None if its source is not known.
-    bool was_partition_there = false;
+    Oid remote = catalog::kNoOid;     // None if its source is not known.
+    Oid left_root = catalog::kNoOid;  // Ours, if it has left its root there, and not here.
   };
 
   explicit Roster(SubscriberSession& session) : session_(session) {}
@@ -24,22 +24,20 @@ class Roster {
             stream::Lookout& lookout);
   // Throws 55000 if the stream has passed a change that needs a refresh, or the same change here.
   void settle(Lsn position);
+  // 55000. It names the tables that have gone too, since its cure gives those up.
+  SqlError stop_for_joined(const std::string& schema, const std::string& name) const;
   bool is_pending() const { return end_.has_value(); }
 
  private:
-  enum class Fate : std::uint8_t { kDropped, kDetached };
-
-  void require_gone_here(Oid table, Fate fate);
+  void require_gone_here(Oid table, Oid root);
 
   SubscriberSession& session_;
   std::optional<stream::TableLook::Part> joined_;
-  std::map<Oid, Fate> gone_;
+  std::map<Oid, Oid> gone_;  // With the root here that it must leave, or none if it was dropped.
   std::optional<Lsn> end_;
 };
 
 // Whether a refresh may have cured it.
 bool asks_for_refresh(const SqlError& error);
-// 55000.
-SqlError table_has_joined(const std::string& schema, const std::string& name);
 
 }  // namespace baton::sql::subscriptions

@@ -1,5 +1,7 @@
 #include "sql/session/subscriptions/source_rules.h"
 
+#include <absl/strings/match.h>
+
 namespace baton::sql::subscriptions {
 namespace {
 
@@ -89,6 +91,14 @@ void judge_attachment(Fingerprint& fingerprint, const TableLook& look, Oid parti
   }
 }
 
+// PostgreSQL refuses that for a table that a publication names itself.
+bool can_be_unlogged(const TableLook& look) {
+  return look.is_partitioned || std::ranges::none_of(look.memberships, [](const Membership& each) {
+           return absl::StrContains(each.terms, " table ") &&
+                  !absl::StrContains(each.terms, " under ");
+         });
+}
+
 void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookout& lookout) {
   const TableLook& before = fingerprint.look;
   const bool is_baton = lookout.connection().is_baton();
@@ -117,7 +127,9 @@ void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookou
   // On PostgreSQL it may also have been loaded while the table was unlogged.
   const bool minds_files =
       is_baton ? look.is_partitioned && (look.kinds() & catalog::kTruncateChange) != 0
-               : (look.kinds() | before.kinds()) != 0;
+               : (look.kinds() & catalog::kTruncateChange) != 0 ||
+                     ((look.kinds() | before.kinds()) != 0 &&
+                      (look.columns != before.columns || can_be_unlogged(look)));
   for (const auto& [oid, part] : look.parts) {
     const bool is_new = !has_stayed(oid);
     if (is_new && has_stayed(part.parent) && (look.kinds() & catalog::kInsertChange) != 0) {
@@ -164,8 +176,7 @@ void judge_formulas(Fingerprint& fingerprint, const TableLook& look) {
   for (const auto& [number, column] : look.columns) {
     const auto was = before.columns.find(number);
     if (was == before.columns.end() && column.is_generated && column.is_listed) {
-      fingerprint.unprove(
-          fmt::format(R"(generated column "{}" has been added there)", column.name));
+      throw Doubt(fmt::format(R"(generated column "{}" has been added there)", column.name));
     }
     if (was != before.columns.end() && column.is_generated && !was->second.formula.empty() &&
         was->second.formula != column.formula) {
@@ -249,7 +260,7 @@ void judge_types(Fingerprint& fingerprint, const TableLook& look, const catalog:
   }
   for (const auto& [type, fields] : fingerprint.look.records) {
     if (look.records.contains(type) && look.records.at(type) != fields) {
-      fingerprint.unprove("the fields of a composite type in it have changed there");
+      throw Doubt("the fields of a composite type in it have changed there");
     }
   }
 }

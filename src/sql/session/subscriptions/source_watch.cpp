@@ -1,5 +1,6 @@
 #include "sql/session/subscriptions/source_watch.h"
 
+#include "catalog/partitions.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/proof.h"
 #include "sql/session/subscriptions/source_rules.h"
@@ -84,6 +85,9 @@ void SourceWatch::update(Oid table,
   }
   Origin origin = known != nullptr ? *known : Origin();
   judge(table, [&] { change(origin, *own); });
+  if (origin.fingerprint) {  // Either side's names may be new.
+    columns_of(origin, *own).follow_own_names();
+  }
   if (known != nullptr && known->fingerprint &&
       origin.fingerprint->unsafe_changes != known->fingerprint->unsafe_changes) {
     void_proof(session_, table);
@@ -136,7 +140,6 @@ void SourceWatch::follow_catalog(const catalog::CatalogPtr& catalog) {
   update_each(is_any, [&](Origin& origin, const catalog::Table& table) {
     note_own_side(*origin.fingerprint, *catalog_, table);
     columns_of(origin, table).follow_own_types();
-    columns_of(origin, table).follow_own_names();
     if (!origin.fingerprint->is_pending()) {
       columns_of(origin, table).match_new_columns(goes_by_number_);
     }
@@ -222,12 +225,17 @@ void SourceWatch::call_roll(const stream::SourceLook& seen) {
     if (!known->fingerprint || there == seen.present.end()) {
       continue;
     }
-    member.was_partition_there =
-        there->second.part.parent != catalog::kNoOid ||
-        (known->fingerprint->was_partition_there && own->partition_of != catalog::kNoOid);
-    if (member.was_partition_there != known->fingerprint->was_partition_there) {
+    const std::pair before = known->fingerprint->roots;
+    const std::pair now(seen.root_of(member.remote),
+                        catalog::lineage_of(*catalog_, *own).back()->oid);
+    const bool was_below = before.first != catalog::kNoOid && before.first != member.remote;
+    const bool has_moved_there = before.first != now.first;
+    const bool has_moved_here = before.second != now.second;
+    if (was_below && has_moved_there && !has_moved_here) {
+      member.left_root = now.second;
+    } else if (before != now && (!was_below || has_moved_there || before.second == table)) {
       update(table, [&](Origin& origin, const catalog::Table& /*same*/) {
-        origin.fingerprint->was_partition_there = member.was_partition_there;
+        origin.fingerprint->roots = now;
       });
     }
   }

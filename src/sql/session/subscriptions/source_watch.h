@@ -93,6 +93,7 @@ class SourceWatch {
   // For when it cannot be told which of them a change is within.
   void give_up_counts(Oid table);
 
+  const Roster& roster() const { return roster_; }
   bool is_postgresql() const { return goes_by_number_; }
   stream::Xid transaction() const { return transaction_.id; }
   std::uint64_t version() const { return version_; }

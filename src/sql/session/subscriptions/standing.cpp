@@ -1,5 +1,6 @@
 #include "sql/session/subscriptions/standing.h"
 
+#include "sql/session/subscriptions/column_sources.h"
 #include "sql/session/subscriptions/proof.h"
 
 namespace baton::sql::subscriptions {
@@ -44,9 +45,9 @@ std::string_view state_without_error(Engine& engine, const txn::View& view,
                                      const catalog::Subscription& subscription, bool is_copying) {
   const bool is_primary = engine.store.is_primary();
   const Status status = engine.subscribers->status_of(subscription.oid);
+  const std::optional<stream::Standing> stored = stream::read_standing(view, subscription);
   const stream::Standing standing =
-      stream::read_standing(view, subscription)
-          .value_or(stream::Standing{.is_checking = !is_primary || status.is_checking});
+      stored.value_or(stream::Standing{.is_checking = !is_primary || status.is_checking});
   if (!is_primary && standing.is_stopped) {
     return "stopped";
   }
@@ -54,10 +55,14 @@ std::string_view state_without_error(Engine& engine, const txn::View& view,
     return "copying";
   }
   const Fingerprints fingerprints = find_fingerprints(engine, view, subscription);
+  stream::TableSources sources = stream::read_sources(view, subscription);
   const auto is_open = [&](const auto& each) {
+    const catalog::Table* table = catalog.find_table(each.first);
     const auto found = fingerprints.find(each.first);
-    return catalog.find_table(each.first) != nullptr && found != fingerprints.end() &&
-           (found->second.is_pending() || !reason_to_prove(found->second, catalog).empty());
+    return table != nullptr && found != fingerprints.end() &&
+           (found->second.is_pending() || !reason_to_prove(found->second, catalog).empty() ||
+            (stored && !std::ranges::includes(found->second.usurpers,
+                                              find_usurpers(*table, sources[each.first]))));
   };
   const bool tries_again =
       is_primary && (status.error || status.was_stopped.value_or(standing.is_stopped));
