@@ -126,6 +126,8 @@ TEST_F(RetentionTest, DropsTakeNoRoomAndSoEndNoSnapshot) {
 }
 
 TEST_F(RetentionTest, ALimitThatFallsSparesAYoungSnapshotWithAQuietWriter) {
+  options_.storage.memory_bytes = 256 * kMb;  // An evicted page would be closed anyway.
+  restart_primary();
   report_peer(800 * kMb);
   Client& old = hold_snapshot();
   primary().clean_up();
