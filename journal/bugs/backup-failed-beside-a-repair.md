@@ -10,4 +10,6 @@
 
 **Wrong guess.** The first test damaged every sector of a running replica, and passed without the fix: each repair was over before the next look. The test now pauses the lenders.
 
+**The first fix had a race,** which that test found once, on a loaded machine. It waited until no page was being repaired and then looked a second time, when a query had found the next damaged page. The lost pages are now read once, and each of those is waited for. No test forces that moment.
+
 **Test.** `tests/e2e/test_backup_beside_repairs.py`.

@@ -40,19 +40,24 @@ BackupPages::BackupPages(Storage& storage, const PageSelection& selection)
       }) {}
 
 // A page whose stored copy is damaged counts as lost until a good one has come. It is still listed,
-// and is read through the cache.
+// and is read through the cache. Queries go on finding damage, so the lost pages are read once.
 void BackupPages::require_shards() const {
   using namespace std::chrono_literals;
   const Holdings& holdings = storage_.holdings();
-  const auto is_being_repaired = [&](PageId page) {
-    return covers(selection_.shards, page) && storage_.local().has(page);
+  const Deadline end = after(10s);
+  const auto is_wanted = [&](PageId page) { return covers(selection_.shards, page); };
+  const auto stays_lost = [&](PageId page) {
+    while (is_wanted(page) && holdings.is_lost(page)) {
+      if (!storage_.local().has(page) || Clock::now() >= end) {
+        return true;
+      }
+      runtime::sleep_for(10ms);
+    }
+    return false;
   };
-  for (const Deadline end = after(10s);
-       std::ranges::any_of(holdings.lost_pages(), is_being_repaired) && Clock::now() < end;) {
-    runtime::sleep_for(10ms);
-  }
-  if (selection_.shards - (holdings.held() - holdings.with_holes()) != ShardSet::kNone ||
-      storage_.has_spilled()) {
+  if (std::ranges::any_of(holdings.lost_pages(), stays_lost) ||
+      std::ranges::any_of(holdings.holes(), is_wanted) ||
+      selection_.shards - holdings.held() != ShardSet::kNone || storage_.has_spilled()) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "it lacks some of the pages");
   }
 }

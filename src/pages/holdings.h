@@ -84,6 +84,7 @@ class Holdings final : public PageStore {
   // Call with the page latched in the pool, or once it reads well. Returns whether it was lost.
   bool regain(PageId page);
   std::vector<PageId> lost_pages() const;
+  std::set<PageId> holes() const;
   ShardSet with_holes() const;  // Or with a page that is lost.
 
   // The rest of this class's own calls are for one thread, and block on the disk.
@@ -117,7 +118,6 @@ class Holdings final : public PageStore {
 
   std::atomic<Lsn>& last_change(PageId page) const;
   void erase(ShardSet shards);
-  std::set<PageId> holes() const;
   bool commit_own_pages(const Checkpoint& checkpoint, const std::function<bool()>& approve);
 
   const Folder& folder_;
