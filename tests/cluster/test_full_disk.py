@@ -26,10 +26,10 @@ def is_refused(session):
 
 @pytest.mark.parametrize("leave", [0, 32 << 20], ids=["wholly", "nearly"])
 @each_device(always=["log"])
-def test_a_full_primary_hands_over_and_comes_back_when_there_is_room(cluster, baton, leave):
+def test_a_full_primary_hands_over_and_comes_back_when_there_is_room(cluster, leave):
     cluster.load_night(ACCOUNTS)
     folder = move_to_small_disk(cluster, 1)
-    assert baton("switchover", "--dir", cluster.folder, "--to", "node1").returncode == 0
+    wait_until(lambda: cluster.switch_over(1), "the emptied node has its vote back, and leads")
     cluster.wait_until_all_serve()
     with Payers(cluster, ACCOUNTS) as payers:
         payers.wait_for(100)

@@ -4,7 +4,6 @@ import resource
 
 from expected import bug, known_issue
 from test_memory_limit import assert_within_limit
-from waiting import outcome, send
 from workers import restart_with_workers
 
 ENTRY = "INSERT INTO entry (account, cents, memo) VALUES (1, 100, 'fee');"
@@ -21,9 +20,7 @@ def test_it_keeps_to_its_memory(start_cluster):
         CREATE TABLE entry (id bigserial PRIMARY KEY, account int, cents int, memo text);
         CREATE FUNCTION post() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {ENTRY * 600} END $$""")
     sessions = [node.connect() for _ in range(128)]
-    for session in sessions:
-        send(session, "SELECT post()")
-    outcomes = {outcome(session) for session in sessions}
-    assert None in outcomes and outcomes <= {None, "53200"}
+    for session in sessions:  # In turn, since a crowd is refused before it reaches every worker.
+        session.execute("SELECT post()")
     with bug():
         assert_within_limit(node, len(sessions))
