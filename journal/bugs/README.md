@@ -25,7 +25,7 @@ The grouping below, by subsystem and then by kind of cause, is model-labelled.
 | [Sessions and memory](#sessions-and-memory) | 86 |
 | [Upgrades](#upgrades) | 45 |
 | [Commands, tests and the manual](#commands-tests-and-the-manual) | 32 |
-| [Fixed in 0.7.0](#fixed-in-070) | 117 |
+| [Fixed in 0.7.0](#fixed-in-070) | 123 |
 
 ## Storage and page servers
 
@@ -1444,3 +1444,15 @@ In the order of their fixes, with the pages of one change together.
 - [A transaction that wrote nothing saw two catalogs](failed-schema-change-saw-another-catalog.md)
 
 - [A dump of a kept snapshot had a sequence behind its rows](old-dump-had-a-sequence-behind-its-rows.md)
+
+- [A page of another history can be borrowed once that log is gone (open)](page-of-another-history.md)
+
+- [Taking up the lease shut the region for a moment](taking-up-the-lease-shut-the-region.md)
+
+- [The first try of a forced promotion gave up all that came after it](first-try-of-a-promotion-won.md)
+
+- [A delete that waited for cleanup kept its statement's memory](braked-delete-kept-its-memory.md)
+
+- [A test's wait asked again after its condition had held](eventually-asked-again.md)
+
+- [The first automatic comparisons proved too much, and stopped too much](first-proofs-proved-too-much-and-stopped-too-much.md)
