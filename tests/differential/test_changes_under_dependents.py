@@ -130,7 +130,7 @@ def run_case(case: Case, postgres: Session, baton: Session, nodes: list[Node]) -
         compare(case, postgres, baton, nodes)
         for node in nodes:
             changes_policy = "POLICY" in case.script and re.search("CASCADE|OR REPLACE", change)
-            lost_policy = ["40001"] if changes_policy else []
+            lost_policy = ["40001"] if changes_policy and outcome == [] else []
             assert ask(node.older, READ) in [node.before, *lost_policy], "an older reader"
         if case.is_table:
             written = try_out(nodes[0].older, WRITES[0], "ROLLBACK TO s")
