@@ -71,7 +71,7 @@ TEST(Room, AMergerLeavesTheLastFramesToReaders) {
 
   counters.add(PageId{0}, PageId{1});
   sim.set_full(true);
-  auto checkpoint =
+  [[maybe_unused]] const auto checkpoint =
       std::async(std::launch::async, [&] { return counters.storage.checkpoint_now(kNever); });
   EXPECT_TRUE(eventually([&] { return disk.is_out_of_room(); }));
   for (std::uint64_t page = kPages; page < 2 * kPages; ++page) {
