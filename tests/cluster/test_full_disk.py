@@ -33,9 +33,13 @@ def test_a_full_primary_hands_over_and_comes_back_when_there_is_room(cluster, le
     cluster.wait_until_all_serve()
     with Payers(cluster, ACCOUNTS) as payers:
         payers.wait_for(100)
-        with filled(folder, leave):
+        with filled(folder, leave) as top_up:
+            def says_it_is_full():
+                top_up()  # Stepping down gives some room back.
+                return "its disk is full" in cluster.status()[1]["detail"]
+
             wait_until(lambda: cluster.primary() != 1, "another node leads")
-            assert "its disk is full" in cluster.status()[1]["detail"]
+            wait_until(says_it_is_full, "it says that its disk is full")
             payers.wait_for(500)
     payers.check()
     assert cluster.restarted[-1].poll() is None

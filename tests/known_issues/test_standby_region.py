@@ -111,7 +111,7 @@ def test_a_handover_that_etcd_refuses_is_called_off(regions):  # noqa: F811
                     wait_until(has_tried, "etcd has refused the handover")
                 finally:
                     command.kill()
-            with bug(psycopg.errors.QueryCanceled):
+            with bug(psycopg.OperationalError):  # Its timeout, or the primary's stepping aside.
                 session.execute("TABLE t")
 
 
