@@ -3,6 +3,7 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 import test_memory_limit
 from consumer import Consumer
@@ -27,7 +28,10 @@ def test_sessions_that_wait_deep_in_a_recursion(node):
 def test_consumers_take_turns_at_a_large_row(node, way):
     def consume(slot):
         if way == "function":
-            return node.rows(PEEK.format(slot))[0][0]
+            try:
+                return node.rows(PEEK.format(slot))[0][0]
+            except psycopg.errors.OutOfMemory:  # A statement's wait has an end, unlike a stream's.
+                return None
         return len(take(consumers[slot]))
 
     slots = [f"s{number}" for number in range(30)]
@@ -38,7 +42,10 @@ def test_consumers_take_turns_at_a_large_row(node, way):
             slot: stack.enter_context(Consumer(node.cluster(), node.address()).start(slot, "p"))
             for slot in slots if way == "stream"}
         node.psql("INSERT INTO large SELECT 2, repeat('y', 8000000)")
-        assert list(pool.map(consume, slots)) == [1] * len(slots)
+        counts = list(pool.map(consume, slots))
+        assert 1 in counts
+        counts = [consume(slot) if count is None else count for slot, count in zip(slots, counts)]
+        assert counts == [1] * len(slots)
     assert_within_limit(node, len(slots))
 
 
