@@ -111,8 +111,12 @@ def test_a_handover_that_etcd_refuses_is_called_off(regions):  # noqa: F811
                     wait_until(has_tried, "etcd has refused the handover")
                 finally:
                     command.kill()
-            with bug(psycopg.OperationalError):  # Its timeout, or the primary's stepping aside.
-                session.execute("TABLE t")
+            with bug(psycopg.OperationalError):
+                try:
+                    session.execute("TABLE t")
+                except psycopg.OperationalError as error:  # Or the primary steps aside meanwhile.
+                    assert error.sqlstate == "57014" or "cannot save commits" in str(error)
+                    raise
 
 
 def stored_record(request):
