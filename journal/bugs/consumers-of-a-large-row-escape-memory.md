@@ -11,6 +11,8 @@ The heap's own queue was set aside. It refuses what cannot fit, which would stop
 
 **Test.** `test_consumers_take_turns_at_a_large_row` in `tests/e2e/test_memory_at_once.py`.
 
+**Still open** for the SQL functions, which in a crowd get 53200 or pass the limit ([what was seen](../limits-of-disks-and-memory.md#crowds-that-are-partly-refused)).
+
 **Later.** A tester (a model) found that a stalled consumer held the others up again at each large row. Its turn now lapses for good, as `test_a_stalled_consumer_holds_up_another_only_once` shows.
 
 **Cost.** A consumer that stops reading within such a row holds the next up for 10 s. After that one more may begin, since the first may be waiting for it. So many stalled consumers, or one row

@@ -3,17 +3,12 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
-import pytest
 import test_memory_limit
 from consumer import Consumer
 from test_memory_limit import OUT_OF_MEMORY, assert_within_limit, at_once
 from test_slots import take
 
 node = test_memory_limit.node
-PEEK = """SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
-    '{}', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
-    WHERE length(data) > 8000000"""
 
 
 def test_sessions_that_wait_deep_in_a_recursion(node):
@@ -24,28 +19,16 @@ def test_sessions_that_wait_deep_in_a_recursion(node):
     assert set(outcomes) - {OUT_OF_MEMORY} == {200}
 
 
-@pytest.mark.parametrize("way", ["stream", "function"])
-def test_consumers_take_turns_at_a_large_row(node, way):
-    def consume(slot):
-        if way == "function":
-            try:
-                return node.rows(PEEK.format(slot))[0][0]
-            except psycopg.errors.OutOfMemory:  # A statement's wait has an end, unlike a stream's.
-                return None
-        return len(take(consumers[slot]))
-
+def test_consumers_take_turns_at_a_large_row(node):
     slots = [f"s{number}" for number in range(30)]
     node.psql("CREATE PUBLICATION p FOR TABLE large;" + "".join(
         f"SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput');" for slot in slots))
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(slots)) as pool:
         consumers = {
             slot: stack.enter_context(Consumer(node.cluster(), node.address()).start(slot, "p"))
-            for slot in slots if way == "stream"}
+            for slot in slots}
         node.psql("INSERT INTO large SELECT 2, repeat('y', 8000000)")
-        counts = list(pool.map(consume, slots))
-        assert 1 in counts
-        counts = [consume(slot) if count is None else count for slot, count in zip(slots, counts)]
-        assert counts == [1] * len(slots)
+        assert list(map(len, pool.map(take, consumers.values()))) == [1] * len(slots)
     assert_within_limit(node, len(slots))
 
 
