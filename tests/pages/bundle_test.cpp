@@ -413,7 +413,10 @@ TEST_F(PooledBundles, AStartReadsAShortJournalAndTheRestComesBackAfterwards) {
   const auto stay_busy = [&] { counters_->add(PageId{1000}, PageId{1001}); };
   ASSERT_TRUE(eventually([&] {
     stay_busy();
-    return storage().checkpoint_now(kNever) && slice().journal_bytes() <= options_.journal_bytes;
+    // A journal that shrank only after the checkpoint is still long on the disk.
+    const bool was_short = slice().journal_bytes() <= options_.journal_bytes;
+    return storage().checkpoint_now(kNever) && was_short &&
+           slice().journal_bytes() <= options_.journal_bytes;
   }));
   EXPECT_GT(slice().queued().bytes, 400U * 400);
   EXPECT_EQ(slice().queued().bytes_on_disk, 0U);
